@@ -19,6 +19,8 @@ constexpr std::size_t least_sources_per_worker = 32;
 constexpr std::size_t least_gateways_per_worker = 8;
 // A worker sends for its sources in turn, so more would wait for each other while cores are idle.
 constexpr std::size_t most_sources_per_worker = 500;
+// At full speed a few large sources have as much work as many small ones.
+constexpr std::size_t sensors_per_worker = 25'000;
 constexpr unsigned cores_per_worker = 4;
 
 std::shared_ptr<Board> make_shared_board(std::size_t segments) {
@@ -30,13 +32,13 @@ std::shared_ptr<Board> make_shared_board(std::size_t segments) {
   return {board, [bytes](Board* mapped) { munmap(mapped, bytes); }};
 }
 
-std::size_t worker_count(const LoadOptions& options, std::size_t sources) {
+std::size_t worker_count(const LoadOptions& options, std::size_t sources, std::size_t sensors) {
   // A source has a second connection while it fails over.
   const std::size_t for_descriptors = 1 + sources / (raise_descriptor_limit() / 2);
   const std::size_t cores = lab::allowed_cores().size();
   const std::size_t usual =
       options.loggers.empty()
-          ? std::min(sources / least_sources_per_worker, cores / cores_per_worker)
+          ? std::min(std::max(sources / least_sources_per_worker, sensors / sensors_per_worker), cores / cores_per_worker)
           : std::min(sources / least_gateways_per_worker, cores - cores / cores_per_worker);
   const std::size_t for_speed = std::max(usual, std::min(sources / most_sources_per_worker, cores));
   return std::max<std::size_t>(for_descriptors, options.workers > 0 ? options.workers : for_speed);
@@ -50,10 +52,12 @@ Load::Load(const Deployment& deployment, const Campus& campus, std::span<const S
   board_->terms.campus_sensors = std::ranges::count(campus.sensors, false, &Sensor::retired);
   const check::Census census = check::take_census(deployment.campus_text());
   std::vector<std::vector<Lane>> by_segment;
+  std::size_t sensors = 0;
   for (const SegmentId segment : segments) {
+    sensors += campus.segments[segment].sensors.size();
     source_count_ += by_segment.emplace_back(lanes_of(campus, census, segment, options)).size();
   }
-  std::vector<std::vector<Lane>> by_worker(worker_count(options, source_count_));
+  std::vector<std::vector<Lane>> by_worker(worker_count(options, source_count_, sensors));
   for (std::vector<Lane>& lanes : by_segment) {
     std::ranges::move(lanes, std::back_inserter(*std::ranges::min_element(by_worker, {}, std::ranges::size)));
   }
