@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "protocol/relay/packed_join.h"
 
 namespace grove {
 
@@ -29,21 +30,21 @@ void PendingRounds::add(const Partial& partial) {
   skip_count_ += block.names.skip_count();
   block.waves.add(partial);
 
-  // Room for the list's growth too.
-  const std::size_t packed_bytes = block.packed_bytes + partial.records.size() + partial.extremes_bytes() +
-                                   partial.band_bytes() + 2 * sizeof(Partial);
+  if (continued == block.pieces.end()) first_cells(*partial.cover);  // It gives new series their columns.
+  const std::size_t packed_bytes = block.packed_bytes + Packed::size_bytes(partial);
   const bool is_next = &block == &blocks_.begin()->second;
-  if (!is_next && block.sums.empty() &&
+  if (block.sums.empty() && !(is_next && columns_.size() < least_series_to_join) &&
       packed_bytes < columns_.size() * block_rounds_ * SumTable::cell_bytes) {
-    block.packed.push_back({.rounds = partial.rounds,
-                            .cover = partial.cover,
-                            .records = partial.records,
-                            .extremes = partial.extremes,
-                            .band_counts = partial.band_counts});
+    block.packed.push_back({{.rounds = partial.rounds,
+                             .cover = partial.cover,
+                             .records = partial.records,
+                             .extremes = partial.extremes,
+                             .band_counts = partial.band_counts},
+                            partial.rounds});
     block.packed_bytes = packed_bytes;
   } else {
     unpack(block);
-    add_sums(block.sums, partial);
+    add_sums(block.sums, partial, partial.rounds);
   }
   size_bytes_ += block.size_bytes();
 }
@@ -51,15 +52,46 @@ void PendingRounds::add(const Partial& partial) {
 void PendingRounds::unpack(Block& block) {
   if (!block.sums.empty()) return;
   block.sums = std::exchange(spare_sums_, {});
-  for (const Partial& partial : std::exchange(block.packed, {})) add_sums(block.sums, partial);
+  for (const auto& [partial, rest] : std::exchange(block.packed, {})) add_sums(block.sums, partial, rest);
   block.packed_bytes = 0;
 }
 
-void PendingRounds::add_sums(SumTable& sums, const Partial& partial) {
-  const auto offset = static_cast<std::uint32_t>(partial.rounds.first % block_rounds_);
+void PendingRounds::add_sums(SumTable& sums, const Partial& partial, RoundRange rounds) {
+  const auto offset = static_cast<std::uint32_t>(rounds.first % block_rounds_);
   const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
   sums.ensure_cells(columns_.size() * block_rounds_);
-  sums.add(partial, partial.rounds, {cells, offset});
+  sums.add(partial, rounds, {cells, offset});
+}
+
+// A series that several parts have is added up more quickly in a table.
+bool PendingRounds::is_worth_a_table(const Cover& joined) const {
+  std::size_t series = 0;
+  for (const CoverRef& part : parts_) series += part->series.size();
+  return 2 * series > 3 * joined.series.size();
+}
+
+void PendingRounds::take_packed(Block& block, Partial& partial) {
+  const auto is_whole = [&](const Packed& one) {
+    return one.partial.cover == partial.cover && one.partial.rounds == partial.rounds &&
+           one.rest == partial.rounds;
+  };
+  if (const auto whole = std::ranges::find_if(block.packed, is_whole); whole != block.packed.end()) {
+    block.packed_bytes -= Packed::size_bytes(whole->partial);
+    partial.records = std::move(whole->partial.records);
+    partial.extremes = std::move(whole->partial.extremes);
+    partial.band_counts = std::move(whole->partial.band_counts);
+    block.packed.erase(whole);
+    return;
+  }
+  clear_sums(partial);
+  for (auto& [part, rest] : block.packed) {
+    const RoundRange rounds{rest.first, std::min(rest.end, partial.rounds.end)};
+    if (rounds.first >= rounds.end) continue;
+    join_sums(partial, part, rounds);
+    rest.first = rounds.end;
+    if (rest.empty()) block.packed_bytes -= Packed::size_bytes(part);
+  }
+  std::erase_if(block.packed, [](const Packed& one) { return one.rest.empty(); });
 }
 
 bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
@@ -78,9 +110,10 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   partial.rounds = {first, std::min(end, first + max_bytes / row_bytes + 1)};
 
   size_bytes_ -= block.size_bytes();
-  unpack(block);
+  if (is_worth_a_table(*partial.cover)) unpack(block);
   const auto offset = static_cast<std::uint32_t>(first - start);
-  block.sums.take(partial, {first_cells(*partial.cover), offset});
+  block.sums.empty() ? take_packed(block, partial)
+                     : block.sums.take(partial, {first_cells(*partial.cover), offset});
   skip_count_ -= block.names.skip_count();
   block.names.take(offset, partial);
   skip_count_ += block.names.skip_count();
@@ -94,7 +127,7 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
     block.rounds.first = std::min(block.rounds.first, piece.rounds.first);
   if (block.pieces.empty()) {
     size_bytes_ -= block.size_bytes();
-    spare_sums_ = std::exchange(block.sums, {});
+    if (!block.sums.empty()) spare_sums_ = std::exchange(block.sums, {});
     spare_ = blocks_.extract(blocks_.begin());
   }
   return true;

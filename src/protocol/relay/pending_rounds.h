@@ -11,8 +11,8 @@
 namespace grove {
 
 // The rounds of one tree that a relay has received and not yet forwarded. A block's sums stay packed, as
-// they came, until its turn comes or a table of their totals would be smaller. So memory grows at most with
-// series times rounds, however many children or sensors there are.
+// they came, until a table of their totals would be smaller or quicker. So memory grows at most with series
+// times rounds, however many children or sensors there are.
 class PendingRounds {
  public:
   explicit PendingRounds(std::uint32_t block_rounds) : block_rounds_(block_rounds) {}
@@ -38,6 +38,18 @@ class PendingRounds {
   // Single skips past this are only counted, which bounds their memory and the time to sort them.
   static constexpr std::size_t max_skips = std::size_t{1} << 16;
 
+  // With fewer series, a table costs less than keeping a copy of each partial.
+  static constexpr std::size_t least_series_to_join = 64;
+
+  struct Packed {
+    Partial partial;  // Without its names and waves.
+    RoundRange rest;  // Its rounds that have not been taken.
+
+    // With room for the list's growth.
+    static std::size_t size_bytes(const Partial& partial) {
+      return partial.records.size() + partial.extremes_bytes() + partial.band_bytes() + 2 * sizeof(Packed);
+    }
+  };
   struct Piece {
     RoundRange rounds;
     CoverRef cover;
@@ -47,8 +59,8 @@ class PendingRounds {
     std::vector<Piece> pieces;
     PendingNames names;
     PendingWaves waves;
-    SumTable sums;                // By column, then round.
-    std::vector<Partial> packed;  // Without their names. Empty once there is a table.
+    SumTable sums;               // By column, then round.
+    std::vector<Packed> packed;  // Empty once there is a table.
     std::size_t packed_bytes = 0;
 
     std::size_t size_bytes() const {
@@ -64,7 +76,9 @@ class PendingRounds {
 
   Block& block_at(Round start);
   void unpack(Block& block);
-  void add_sums(SumTable& sums, const Partial& partial);
+  void add_sums(SumTable& sums, const Partial& partial, RoundRange rounds);
+  bool is_worth_a_table(const Cover& joined) const;
+  static void take_packed(Block& block, Partial& partial);
   const std::vector<std::uint32_t>& first_cells(const Cover& cover);
   CoverRef union_of(const std::vector<CoverRef>& parts);
 
