@@ -14,7 +14,7 @@ constexpr std::size_t least_series_of_link = 8192;
 
 CoverSlots::Slot fresh_slot(CoverRef cover, RecordOrder order) {
   CoverSlots::Slot slot{std::move(cover)};
-  slot.models = SeriesModels(*slot.cover, order);
+  slot.models.edit() = SeriesModels(*slot.cover, order);
   return slot;
 }
 
@@ -55,7 +55,7 @@ std::vector<const CoverSeries*> CoverSlots::last_of(const SensorSet& series) con
 
 std::size_t CoverSlots::series_count() const {
   std::size_t count = 0;
-  for (const Slot& slot : slots_) count += slot.models.size();
+  for (const Slot& slot : slots_) count += slot.models->size();
   return count;
 }
 
@@ -79,7 +79,7 @@ CoverSlots::Slot& CoverSlots::add(CoverRef cover) {
   Slot slot = fresh_slot(std::move(cover), order_);
   look_up(series_ids(*slot.cover), slots_, [&](std::size_t position, const Slot& known, std::size_t index) {
     if (known.cover->series[index] != slot.cover->series[position]) return false;
-    slot.models.copy(position, known.models, index);
+    slot.models.edit().copy(position, *known.models, index);
     return true;
   });
   make_room_for(*slot.cover);
@@ -88,12 +88,12 @@ CoverSlots::Slot& CoverSlots::add(CoverRef cover) {
 
 void CoverSlots::make_room_for(const Cover& cover) {
   std::size_t models = cover.series.size();
-  for (const Slot& slot : slots_) models += slot.models.size() + slot.waves.model_count();
+  for (const Slot& slot : slots_) models += slot.models->size() + slot.waves.model_count();
   for (; !slots_.empty() && (slots_.size() == max_slots || models > max_models); slots_.pop_back())
-    models -= slots_.back().models.size() + slots_.back().waves.model_count();
+    models -= slots_.back().models->size() + slots_.back().waves.model_count();
   if (memory_ != CoverMemory::of_link) return;
   std::size_t largest = cover.series.size();
-  for (const Slot& slot : slots_) largest = std::max(largest, slot.models.size());
+  for (const Slot& slot : slots_) largest = std::max(largest, slot.models->size());
   const std::size_t most = std::max(least_series_of_link, largest_covers_of_link * largest);
   while (series_count() + cover.series.size() > most) slots_.pop_back();
 }
@@ -104,7 +104,7 @@ void CoverSlots::save(ByteWriter& out) const {
     encode(out, *slot.cover);
     encode(out, slot.next_round);
     encode(out, slot.silent);
-    slot.models.save(out);
+    slot.models->save(out);
     slot.waves.save(out);
   }
 }
@@ -118,7 +118,7 @@ void CoverSlots::load(ByteReader& in, bool has_waves) {
     for (const SensorRange range : slot.silent.ranges())
       require_format(slot.cover->sensors.contains(range),
                      "a checkpoint has a silent sensor outside its cover");
-    slot.models.load(in);
+    slot.models.edit().load(in);
     if (has_waves) slot.waves.load(in, *slot.cover, order_);
   }
 }

@@ -21,14 +21,17 @@ class CoverSlots {
     CoverRef cover;
     Round next_round = no_round;  // After the last that the models saw.
     SensorSet silent;
-    SeriesModels models;
+    SharedModels models;
     WaveCodec waves;
+    // For an encoder alone: those that it has coded although it was offered another stream's bytes.
+    Round recoded_rounds = 0;
   };
 
   CoverSlots() = default;
   explicit CoverSlots(CoverMemory memory) : memory_(memory) {}
   explicit CoverSlots(RecordOrder order) : order_(order) {}
 
+  bool is_of_link() const { return memory_ == CoverMemory::of_link; }
   std::size_t size() const { return slots_.size(); }
   std::size_t series_count() const;  // Of all slots together.
   std::optional<std::size_t> find(const CoverRef& cover) const;

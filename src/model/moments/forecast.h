@@ -59,6 +59,7 @@ class Forecast {
   }
 
   GROVE_FIELDS(level_, scales_[0], scales_[1], gains_[0], gains_[1], last_sign_, last_context_, age_)
+  bool operator==(const Forecast&) const = default;
 
  private:
   friend struct PackedForecast;

@@ -21,9 +21,15 @@ bool has_reading_before(const Partial& partial, Round end) {
 
 RoundSet rounds_with_readings(const Partial& partial) {
   std::vector<bool> is_filled(partial.round_count());
-  for_each_record(partial, [&](std::size_t, std::uint32_t offset, const Record& record) {
-    if (record.count != 0) is_filled[offset] = true;
-  });
+  std::size_t unfilled = is_filled.size();
+  const std::uint8_t* place = partial.records.data();
+  for (const RecordShape shape : partial.cover->shapes) {
+    for (std::size_t offset = 0; offset < is_filled.size(); ++offset, place += shape.bytes) {
+      if (is_filled[offset] || load_field<std::uint32_t>(place, shape.count_bits) == 0) continue;
+      is_filled[offset] = true;
+      if (--unfilled == 0) return RoundSet(partial.rounds);
+    }
+  }
   RoundSet rounds;
   for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
     if (is_filled[round - partial.rounds.first]) rounds.add({round, round + 1});

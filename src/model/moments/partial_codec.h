@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "model/moments/cover_slots.h"
+#include "model/moments/record_codec.h"
 
 // A stream of partials: one direction of a connection, or a chapter of the log. It spells each cover out
 // once, and sends records as their differences from what it has come to expect.
@@ -12,7 +13,19 @@ namespace grove {
 // records, extremes and bands. It ends in the same state as a decoder that does.
 struct PartialEcho {
   std::size_t coded_bytes = 0;  // Of those three.
-  SeriesModels models;          // As the partial has left them.
+  SharedModels models;          // As the partial has left them.
+};
+
+// A partial's records, extremes and bands as some stream has coded them. Another stream whose models are the
+// same can pass these bytes on, and need not code anything.
+struct PartialCoding {
+  RecordForm form = RecordForm::plain;
+  bool follows = false;  // Whether the models had last seen the round before.
+  SharedModels before;
+  SharedModels after;
+  Bytes bytes;
+
+  std::size_t size_bytes() const { return bytes.size() + after->size() * sizeof(ModelGroup) / ModelGroup::lanes; }
 };
 
 class PartialEncoder {
@@ -29,6 +42,8 @@ class PartialEncoder {
   // Leaves partial.skips out if they take more than max_skip_bytes.
   Written encode(ByteWriter& out, const Partial& partial,
                  std::size_t max_skip_bytes = std::numeric_limits<std::size_t>::max());
+  // For the log. `coding` is what a decoder gave with this very partial.
+  void pass_on(ByteWriter& out, const Partial& partial, const PartialCoding& coding);
 
   // Of the partial that it has just encoded.
   PartialEcho echo() const { return {last_coded_bytes_, slots_.last_used().models}; }
@@ -37,6 +52,9 @@ class PartialEncoder {
   std::size_t record_bytes_for(std::size_t coded_bytes) const;
 
  private:
+  Written write(ByteWriter& out, const Partial& partial, std::size_t max_skip_bytes,
+                const PartialCoding* coding);
+
   CoverSlots slots_;
   Round last_end_ = 0;
   std::size_t last_coded_bytes_ = 0;
@@ -55,6 +73,8 @@ class PartialDecoder {
 
   // Reuses the memory of `partial`.
   void decode(ByteReader& in, Partial& partial);
+  // The same, and it returns the coding if that is worth its memory.
+  std::unique_ptr<const PartialCoding> decode_with_coding(ByteReader& in, Partial& partial);
   // The same, if `in` is at the bytes that its encoder has made of `original`.
   void decode(ByteReader& in, Partial& partial, Partial original, PartialEcho echo);
 
@@ -72,6 +92,7 @@ class PartialDecoder {
   };
 
   Head decode_head(ByteReader& in, Partial& partial);
+  static void decode_sums(ByteReader& in, const Head& head, Partial& partial);
   static void decode_waves(ByteReader& in, const Head& head, Partial& partial);
 
   CoverSlots slots_;

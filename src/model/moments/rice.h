@@ -35,6 +35,7 @@ class RiceScale {
                       max_total);
   }
 
+  bool operator==(const RiceScale&) const = default;
   friend void encode(ByteWriter& out, RiceScale scale) { out.number(scale.total_); }
   friend void decode(ByteReader& in, RiceScale& scale) { scale.total_ = in.number(max_total); }
 

@@ -98,6 +98,15 @@ void SeriesModels::copy(std::size_t index, const SeriesModels& from, std::size_t
     put_in_lane(group.*forecasts, index % lanes, in_lane(source.*forecasts, from_index % lanes));
 }
 
+bool SeriesModels::has_learnt_the_same(const SeriesModels& other) const {
+  static_assert(std::has_unique_object_representations_v<ModelGroup>);
+  if (this == &other) return true;
+  return groups_.size() == other.groups_.size() &&
+         (groups_.empty() ||
+          std::memcmp(groups_.data(), other.groups_.data(), groups_.size() * sizeof(ModelGroup)) == 0) &&
+         std::ranges::equal(singles_, other.singles_, {}, &Single::model, &Single::model);
+}
+
 void SeriesModels::save(ByteWriter& out) const {
   for (std::size_t index = 0; index < size_; ++index) encode(out, get(index));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <span>
 #include <utility>
 #include <vector>
@@ -37,6 +38,7 @@ struct SeriesModel {
   std::uint32_t spread_count = 0;
 
   GROVE_FIELDS(skipped, sum, spread, last_count, sum_count, spread_count)
+  bool operator==(const SeriesModel&) const = default;
 };
 
 // The SeriesModels of eight neighbouring series, with each field in a vector. A lane that is not in use is 0.
@@ -89,6 +91,9 @@ class SeriesModels {
   // In the cover's order. Beside lanes, these are the series whose records are too wide for one.
   std::span<Single> one_by_one() { return singles_; }
 
+  // Both are of the same cover. It may be false of two that would code alike.
+  bool has_learnt_the_same(const SeriesModels& other) const;
+
   void save(ByteWriter& out) const;
   void load(ByteReader& in);
 
@@ -100,6 +105,23 @@ class SeriesModels {
   std::vector<Single> singles_;
   std::uint32_t size_ = 0;
   RecordOrder order_ = RecordOrder::lanes;
+};
+
+// Its copies are cheap, since they share the models until one changes them. All are for one thread.
+class SharedModels {
+ public:
+  explicit SharedModels(SeriesModels models = {})
+      : models_(std::make_shared<SeriesModels>(std::move(models))) {}
+
+  const SeriesModels& operator*() const { return *models_; }
+  const SeriesModels* operator->() const { return models_.get(); }
+  SeriesModels& edit() {
+    if (models_.use_count() > 1) models_ = std::make_shared<SeriesModels>(*models_);
+    return *models_;
+  }
+
+ private:
+  std::shared_ptr<SeriesModels> models_;
 };
 
 }  // namespace grove

@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
 // For each record of the largest window.
 constexpr std::size_t arrived_bytes_per_record = 216;
+// The log codes a partial anew if it has waited without its coding.
+constexpr std::size_t max_coding_bytes = std::size_t{128} << 20;
 constexpr Micros room_check_gap = 100 * millisecond;
 constexpr Micros shortest_grace_check_gap = 10 * millisecond;
 
@@ -44,13 +46,16 @@ const Campus& Leader::newest_campus() const {
   return *newest;
 }
 
-void Leader::on_partial(LinkId link, const Partial& partial) {
+void Leader::on_partial(LinkId link, const Partial& partial, std::unique_ptr<const PartialCoding> coding) {
   require_format(epochs_.carries_data(), "data before any orders");
   const Feedback::Origin origin = feedback_.on_partial(link);
   if (arrived_bytes_ > most_window_records(ahead().campus()->series.size()) * arrived_bytes_per_record)
     return around_.mesh.raise(Alarm::Cause::overflow);
   arrived_bytes_ += partial.size_bytes();
   arrivals_.push_back({partial, origin});
+  if (!coding || coding_bytes_ + coding->size_bytes() > max_coding_bytes) return;
+  coding_bytes_ += coding->size_bytes();
+  arrivals_.back().coding = std::move(coding);
 }
 
 // A child that has used up the last leader's credit sends no partial by which it would be known.
@@ -115,7 +120,7 @@ void Leader::on_survey(Survey& survey, bool restarts) {
   if (!restarts) return;
   feed_.forget_waiters();
   arrivals_.clear();
-  arrived_bytes_ = arrivals_before_orders_ = 0;
+  arrived_bytes_ = coding_bytes_ = arrivals_before_orders_ = 0;
 }
 
 Credit Leader::on_orders(const Orders& own, Micros now) {
@@ -163,11 +168,12 @@ void Leader::refuse(const Feedback::Origin& origin) {
 
 void Leader::feed_arrivals(Micros now) {
   for (std::size_t bytes = 0; bytes < target_entry_bytes && !arrivals_.empty(); arrivals_.pop_front()) {
-    auto& [partial, origin, time] = arrivals_.front();
+    auto& [partial, origin, coding, time] = arrivals_.front();
     bytes += partial.size_bytes();
     arrived_bytes_ -= partial.size_bytes();
+    if (coding) coding_bytes_ -= coding->size_bytes();
     if (arrivals_before_orders_ > 0) --arrivals_before_orders_;
-    if (!feed_.add(std::move(partial), origin)) refuse(origin);
+    if (!feed_.add(std::move(partial), origin, std::move(coding))) refuse(origin);
   }
   log_queue_.observe(arrivals_.empty() ? 0 : now - arrivals_.front().time, now);
 }

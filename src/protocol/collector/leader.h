@@ -69,7 +69,7 @@ class Leader final : private Epochs::Listener {
   // These two go in the term's first entry, before any answer is given or any round can become final.
   void begin_history(LostLog lost) { feed_.add(std::move(lost)); }
   void await_edit(std::uint32_t known_version) { feed_.add(AwaitEdit{known_version}); }
-  void on_partial(LinkId link, const Partial& partial);
+  void on_partial(LinkId link, const Partial& partial, std::unique_ptr<const PartialCoding> coding = nullptr);
   void on_message(LinkId link, MessageType type, ByteReader& in, Micros now);
   void on_link_live();
   void on_complaint(const Complaint& complaint, Micros now) {
@@ -97,6 +97,7 @@ class Leader final : private Epochs::Listener {
   struct Arrival {
     Partial partial;
     Feedback::Origin origin;
+    std::unique_ptr<const PartialCoding> coding;
     Micros time = never;  // Of the first poll that saw it.
   };
 
@@ -129,6 +130,7 @@ class Leader final : private Epochs::Listener {
 
   std::deque<Arrival> arrivals_;
   std::size_t arrived_bytes_ = 0;
+  std::size_t coding_bytes_ = 0;            // Of those arrivals, and apart from arrived_bytes_.
   std::size_t arrivals_before_orders_ = 0;  // They may be from a link that was lost since.
   StandingQueue log_queue_;                 // Of the arrivals that a full entry leaves behind.
   std::uint64_t refused_partials_ = 0;

@@ -23,7 +23,7 @@ class LogFeed {
   // it.
   const Ledger& ahead() const { return ahead_; }
   // False, with nothing queued, if the partial conflicts.
-  bool add(Partial partial, const Feedback::Origin& origin);
+  bool add(Partial partial, const Feedback::Origin& origin, std::unique_ptr<const PartialCoding> coding = nullptr);
   void add(Command command, Answer answer = {});
   // Makes sure of an entry, even an empty one. `then` is called once all that is queued is committed.
   void after_commit(std::function<void()> then);
@@ -54,6 +54,7 @@ class LogFeed {
   Ledger ahead_;
   EntryWriter writer_;
   std::vector<Command> commands_;
+  std::vector<std::unique_ptr<const PartialCoding>> codings_;  // For the first of those.
   Waiters waiters_;
   std::deque<Waiters> proposed_;
   std::deque<OwnEntry> unapplied_;   // The same entries.

@@ -51,11 +51,24 @@ Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector
 
 Bytes EntryWriter::write(OwnEntry& entry, Micros unix_time) {
   entry.echoes.resize(entry.commands.size());
-  return write(entry.term, unix_time, entry.commands, &entry.echoes);
+  entry.codings.resize(entry.commands.size());
+  return write(entry.term, unix_time, entry.commands, &entry);
+}
+
+void EntryWriter::write_partial(ByteWriter& out, const Partial& partial, OwnEntry* own, std::size_t position) {
+  if (const auto coding = own != nullptr ? std::move(own->codings[position]) : nullptr) {
+    partials_.pass_on(out, partial, *coding);
+  } else {
+    partials_.encode(out, partial);
+  }
+  // An echo makes the encoder copy its models, which costs about as much as decoding one round.
+  if (own != nullptr && partial.round_count() > 1) own->echoes[position] = partials_.echo();
+  chapter_bytes_ += partial.size_bytes();
+  series_end_ = std::max(series_end_, partial.cover->series.back().series + 1);
 }
 
 Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector<Command>& commands,
-                         std::vector<std::optional<PartialEcho>>* echoes) {
+                         OwnEntry* own) {
   if (opens_chapter()) *this = {};
   Bytes bytes;
   ByteWriter out(bytes);
@@ -69,12 +82,7 @@ Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector
     std::visit(
         [&]<class Kind>(const Kind& content) {
           if constexpr (std::is_same_v<Kind, Partial>) {
-            partials_.encode(out, content);
-            // An echo copies the models, which costs about as much as decoding one round.
-            if (echoes != nullptr && content.round_count() > 1)
-              (*echoes)[&command - commands.data()] = partials_.echo();
-            chapter_bytes_ += content.size_bytes();
-            series_end_ = std::max(series_end_, content.cover->series.back().series + 1);
+            write_partial(out, content, own, &command - commands.data());
           } else {
             encode(out, content);
           }

@@ -143,6 +143,8 @@ void decode(ByteReader& in, SetPlan& command);
 struct OwnEntry {
   std::uint64_t term = 0;
   std::vector<Command> commands;
+  // For the first commands, or none: how a partial came coded. Writing the entry uses them up.
+  std::vector<std::unique_ptr<const PartialCoding>> codings;
   std::vector<std::optional<PartialEcho>> echoes;  // For each command.
 };
 
@@ -166,8 +168,8 @@ class EntryWriter {
   Bytes write(OwnEntry& entry, Micros unix_time);
 
  private:
-  Bytes write(std::uint64_t term, Micros unix_time, const std::vector<Command>& commands,
-              std::vector<std::optional<PartialEcho>>* echoes);
+  Bytes write(std::uint64_t term, Micros unix_time, const std::vector<Command>& commands, OwnEntry* own);
+  void write_partial(ByteWriter& out, const Partial& partial, OwnEntry* own, std::size_t position);
 
   PartialEncoder partials_;
   std::size_t chapter_entries_ = 0;

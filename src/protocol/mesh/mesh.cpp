@@ -97,7 +97,11 @@ void Mesh::handle_in_session(MeshLink& link, MessageType type, ByteReader& in, M
   // Even a stale partial may name a cover that later ones use.
   if (type == MessageType::partial) {
     decode(in, route);
-    link.decoder.decode(in, partial_);
+    if (self_ == collector_node) {
+      coding_ = link.decoder.decode_with_coding(in, partial_);
+    } else {
+      link.decoder.decode(in, partial_);
+    }
   }
   if (link.resets_unanswered > 0) return;
   link.state.on(Event::touched);

@@ -68,6 +68,8 @@ class Mesh {
   }
 
   // For the leader.
+  // How the partial came that the listener is being given, or null.
+  std::unique_ptr<const PartialCoding> take_coding() { return std::move(coding_); }
   void start_survey(const Survey& survey, Micros now) { begin_epoch(survey, std::nullopt, now); }
   // Of the whole campus, as of the last survey that ended, with later news of rates.
   const Echo& findings() const { return findings_; }
@@ -153,6 +155,7 @@ class Mesh {
   SelfCheck self_check_{self_, transport_, links_};
   Micros complain_at_ = 0;
   Partial partial_;
+  std::unique_ptr<const PartialCoding> coding_;  // Of that, at the collector.
   std::set<NodeId> planned_;
 
   Survey survey_;
