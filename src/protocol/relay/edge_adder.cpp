@@ -8,14 +8,9 @@
 #include "protocol/relay/wave_sums.h"
 #include "protocol/rows/row_bands.h"
 #include "protocol/rows/row_extremes.h"
+#include "protocol/rows/row_sums.h"
 
 namespace grove {
-namespace {
-
-// A sum across a vector's lanes costs as much as adding this many readings one by one.
-constexpr std::uint32_t least_for_vectors = 4;
-
-}  // namespace
 
 EdgeAdder::EdgeAdder(const SensorSet& sensors, const Grant& grant) : incarnation_(grant.incarnation) {
   sensors.for_each([&](SensorId id) { ids_.push_back(id); });
@@ -90,21 +85,38 @@ void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& par
 }
 
 std::size_t EdgeAdder::add_rows(const Cell* rows, Partial& partial) const {
-  const std::size_t round_count = partial.round_count();
-  thread_local std::vector<Record> records;
-  records.assign(runs_by_series_.size() * round_count, {});
+  partial.size_records();
   std::size_t added = 0;
-  for (std::size_t series = 0; series < runs_by_series_.size(); ++series) {
-    for (const std::uint32_t index : runs_by_series_[series])
-      added += add_run(runs_[index], rows, std::span(records).subspan(series * round_count, round_count));
+  for (std::size_t series = 0; const RecordShape shape : partial.cover->shapes) {
+    added += shape.fits_a_word() ? add_series<std::uint64_t>(rows, series, partial)
+                                 : add_series<Uint128>(rows, series, partial);
+    ++series;
   }
   partial.clear_extremes();
   find_extremes(rows, partial);
   partial.clear_bands();
   count_bands(rows, partial);
-  pack_records(partial, [&](std::size_t series, std::uint32_t offset) {
-    return records[series * round_count + offset];
-  });
+  return added;
+}
+
+template <class Word>
+std::size_t EdgeAdder::add_series(const Cell* rows, std::size_t series, Partial& partial) const {
+  thread_local std::vector<BasicRecord<Word>> scratch;
+  scratch.assign(partial.round_count(), {});
+  const std::span records(scratch);
+  for (const std::uint32_t index : runs_by_series_[series]) {
+    const Run& run = runs_[index];
+    const SensorColumns columns{rows + run.first_column, layout_.columns(), run.lease.count, run.columns_each};
+    require_format(add_readings(columns, records) <= run.lease.steps, "a reading is out of range");
+  }
+  const RecordShape shape = partial.cover->shapes[series];
+  std::uint8_t* place = &partial.records[partial.start_of(shape)];
+  std::size_t added = 0;
+  for (const BasicRecord<Word> record : records) {
+    store_record(place, shape, record);
+    place += shape.bytes;
+    added += record.count;
+  }
   return added;
 }
 
@@ -159,41 +171,6 @@ const Cell* EdgeAdder::without_taken(const Cell* rows, RoundRange rounds) const 
     }
   }
   return copy.data();
-}
-
-std::size_t EdgeAdder::add_run(const Run& run, const Cell* rows, std::span<Record> records) const {
-  const Cell* first = rows + run.first_column;
-  std::size_t added = 0;
-  if (run.columns_each == 1 && run.lease.count >= least_for_vectors) {
-    thread_local std::vector<CellSums> some;
-    some.resize(std::max(some.size(), records.size()));
-    for (std::size_t done = 0; done < run.lease.count; done += RowKernels::most_to_add) {
-      const Cell largest =
-          row_kernels().add_rows(first + done, std::min(run.lease.count - done, RowKernels::most_to_add),
-                                 layout_.columns(), std::span(some).first(records.size()));
-      require_format(std::cmp_less_equal(largest, run.lease.steps), "a reading is out of range");
-      for (std::size_t row = 0; row < records.size(); ++row) {
-        added += some[row].count;
-        records[row].count += some[row].count;
-        records[row].sum += some[row].sum;
-        records[row].sum_squares += some[row].sum_squares;
-      }
-    }
-    return added;
-  }
-  for (Record& record : records) {
-    for (std::size_t index = 0; index < run.lease.count; ++index) {
-      const std::uint64_t value = join_cells({first + index * run.columns_each, run.columns_each});
-      if (value == no_reading) continue;
-      require_format(value <= run.lease.steps, "a reading is out of range");
-      ++added;
-      ++record.count;
-      record.sum += value;
-      record.sum_squares += Uint128{value} * value;
-    }
-    first += layout_.columns();
-  }
-  return added;
 }
 
 void EdgeAdder::find_extremes(const Cell* rows, Partial& partial) const {

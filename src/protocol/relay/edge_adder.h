@@ -40,7 +40,8 @@ class EdgeAdder {
   const Cell* without_taken(const Cell* rows, RoundRange rounds) const;
   // For a partial that has its rounds and cover. These two return how many readings they added.
   std::size_t add_rows(const Cell* rows, Partial& partial) const;
-  std::size_t add_run(const Run& run, const Cell* rows, std::span<Record> records) const;
+  template <class Word>
+  std::size_t add_series(const Cell* rows, std::size_t series, Partial& partial) const;
   void find_extremes(const Cell* rows, Partial& partial) const;
   void count_bands(const Cell* rows, Partial& partial) const;
   void add_waves(std::span<const WaveReadings> waves, Partial& partial);

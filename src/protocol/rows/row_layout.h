@@ -27,6 +27,13 @@ class RowLayout {
   std::size_t plain_bytes() const { return whole_bytes(plain_bits_); }
 
  private:
+  // Neighbouring sensors whose readings have as many cells.
+  struct Stretch {
+    std::uint32_t sensors = 0;
+    unsigned cells_each = 0;
+  };
+
+  std::vector<Stretch> stretches_;
   std::vector<std::uint64_t> sensor_steps_;
   std::vector<std::uint8_t> column_bits_;
   std::size_t plain_bits_ = 0;
