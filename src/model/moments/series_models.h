@@ -110,8 +110,7 @@ class SeriesModels {
 // Its copies are cheap, since they share the models until one changes them. All are for one thread.
 class SharedModels {
  public:
-  explicit SharedModels(SeriesModels models = {})
-      : models_(std::make_shared<SeriesModels>(std::move(models))) {}
+  SharedModels() = default;
 
   const SeriesModels& operator*() const { return *models_; }
   const SeriesModels* operator->() const { return models_.get(); }
@@ -121,7 +120,7 @@ class SharedModels {
   }
 
  private:
-  std::shared_ptr<SeriesModels> models_;
+  std::shared_ptr<SeriesModels> models_ = std::make_shared<SeriesModels>();
 };
 
 }  // namespace grove

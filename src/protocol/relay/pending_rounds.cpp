@@ -23,6 +23,7 @@ void PendingRounds::add(const Partial& partial) {
     continued->rounds.end = partial.rounds.end;
   } else {
     block.pieces.push_back({partial.rounds, partial.cover});
+    first_cells(*partial.cover);  // It gives new series their columns.
   }
   skip_count_ -= block.names.skip_count();
   block.names.add(partial, offset,
@@ -30,7 +31,6 @@ void PendingRounds::add(const Partial& partial) {
   skip_count_ += block.names.skip_count();
   block.waves.add(partial);
 
-  if (continued == block.pieces.end()) first_cells(*partial.cover);  // It gives new series their columns.
   const std::size_t packed_bytes = block.packed_bytes + Packed::size_bytes(partial);
   const bool is_next = &block == &blocks_.begin()->second;
   if (block.sums.empty() && !(is_next && columns_.size() < least_series_to_join) &&
