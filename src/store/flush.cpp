@@ -69,7 +69,7 @@ class LevelWriter {
       NewBlock& block = blocks_.begin()->second;
       published.push_back(block.writer.finish());
       Draft draft(folder);
-      draft.append(block.bytes);
+      for (const Bytes& piece : block.pieces) draft.append(piece);
       draft.publish(published.back().name());
     }
   }
@@ -77,10 +77,17 @@ class LevelWriter {
  private:
   struct NewBlock {
     NewBlock(const BlockScope& scope, const Tuning& tuning)
-        : writer(scope, tuning, [this](ByteView more) { ByteWriter(bytes).raw(more); }) {}
+        : writer(scope, tuning, [this](ByteView more) { add(more); }) {}
     NewBlock(const NewBlock&) = delete;
 
-    Bytes bytes;
+    // One buffer would be copied to fresh pages each time that it grew.
+    void add(ByteView more) {
+      constexpr std::size_t piece_bytes = 256 << 10;
+      if (pieces.back().size() + more.size() > piece_bytes) pieces.emplace_back().reserve(piece_bytes);
+      ByteWriter(pieces.back()).raw(more);
+    }
+
+    std::vector<Bytes> pieces{1};
     BlockWriter writer;
   };
 

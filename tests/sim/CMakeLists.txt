@@ -72,8 +72,8 @@ plant_bug(no_disjointness_check protocol/ledger/frontiers.cpp
           "if (std::ranges::any_of(resolution.tracks, conflicts)) return" "if (false) return"
           "a sensor counts twice" no_barrier)
 plant_bug(verdict_before_commit protocol/collector/leader.cpp
-          "arrivals_.push_back({partial, origin});"
-          "feedback_.answer(origin), arrivals_.push_back({partial, {link, ~std::uint64_t{0}}});"
+          "arrivals_.push_back({std::move(partial), origin});"
+          "feedback_.answer(origin), arrivals_.push_back({std::move(partial), {link, ~std::uint64_t{0}}});"
           "a saved reading is not committed")
 plant_bug(no_fence protocol/ledger/frontiers.cpp
           "if (fenced) return" "if (false) return"

@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "model/moments/rice.h"
+#include "model/moments/stripes.h"
 
 namespace grove {
 namespace {
@@ -60,36 +61,39 @@ class HolderCode {
   RiceScale scale_;
 };
 
-// Calls visit(the series' steps, a BasicRecord that has readings, its extremes).
+// Calls visit(the series' steps, a BasicRecord that has readings, its extremes). It empties the other
+// extremes, if it may.
 template <class MaybeConstPartial, class Visit>
-void for_each_filled_record(MaybeConstPartial& partial, Visit visit) {
+void for_each_filled_record(MaybeConstPartial& partial, Stripe stripe, Visit visit) {
   const Cover& cover = *partial.cover;
   const std::size_t rounds = partial.round_count();
-  auto* extremes = partial.extremes.data();
-  for (const std::uint32_t index : cover.with_extremes) {
+  const auto first = std::ranges::lower_bound(cover.with_extremes, stripe.first);
+  auto* extremes = partial.extremes.data() + (first - cover.with_extremes.begin()) * rounds;
+  for (const std::uint32_t index : std::span(first, std::ranges::lower_bound(cover.with_extremes, stripe.end))) {
     const RecordShape shape = cover.shapes[index];
     const std::uint64_t steps = cover.series[index].steps;
     const std::uint8_t* place = &partial.records[shape.bytes_before * rounds];
     const auto visit_series = [&]<class Word>(Word /*of_its_records*/) {
       for (const auto* const end = extremes + rounds; extremes != end; ++extremes, place += shape.bytes) {
         const auto record = load_record<Word>(place, shape);
-        if (record.count != 0) visit(steps, record, *extremes);
+        if (record.count != 0) {
+          visit(steps, record, *extremes);
+        } else if constexpr (!std::is_const_v<MaybeConstPartial>) {
+          *extremes = {};
+        }
       }
     };
     shape.fits_a_word() ? visit_series(std::uint64_t{}) : visit_series(Uint128{});
   }
 }
 
-}  // namespace
-
 // Both are flattened, so that the stream and the holders stay in registers.
-[[gnu::flatten]] ByteView encode_extremes(const Partial& partial) {
-  GROVE_ASSERT(partial.extremes.size() == partial.extremes_count());
+[[gnu::flatten]] ByteView encode_stripe(const Partial& partial, Stripe stripe) {
   thread_local Bytes buffer;
   CodeWriter out(buffer);
   HolderCode lowest(*partial.cover);
   HolderCode highest(*partial.cover);
-  for_each_filled_record(partial, [&](std::uint64_t /*steps*/, const auto& record, const Extremes& extremes) {
+  for_each_filled_record(partial, stripe, [&](std::uint64_t /*steps*/, const auto& record, const Extremes& extremes) {
     lowest.put(out, extremes.min_sensor);
     if (record.count == 1) return;
     highest.put(out, extremes.max_sensor);
@@ -100,13 +104,12 @@ void for_each_filled_record(MaybeConstPartial& partial, Visit visit) {
   return out.bytes();
 }
 
-[[gnu::flatten]] void decode_extremes(ByteReader& in, Partial& partial) {
+[[gnu::flatten]] std::size_t decode_stripe(Partial& partial, Stripe stripe, ByteView coded) {
   const Cover& cover = *partial.cover;
-  partial.clear_extremes();
-  CodeReader codes(ByteReader(in).rest());
+  CodeReader codes(coded);
   HolderCode lowest(cover);
   HolderCode highest(cover);
-  for_each_filled_record(partial, [&](std::uint64_t steps, const auto& record, Extremes& decoded) {
+  for_each_filled_record(partial, stripe, [&](std::uint64_t steps, const auto& record, Extremes& decoded) {
     const Centre centre(record);
     Extremes extremes = Extremes::of(centre.mean, lowest.get(codes, cover));
     if (record.count > 1) {
@@ -118,7 +121,21 @@ void for_each_filled_record(MaybeConstPartial& partial, Visit visit) {
                    "a record has impossible extremes");
     decoded = extremes;
   });
-  in.raw(codes.bytes_read());
+  return codes.bytes_read();
+}
+
+}  // namespace
+
+ByteView encode_extremes(const Partial& partial, RecordOrder order) {
+  GROVE_ASSERT(partial.extremes.size() == partial.extremes_count());
+  thread_local Bytes joined;
+  return encode_stripes(partial, order, joined, [&](Stripe stripe) { return encode_stripe(partial, stripe); });
+}
+
+void decode_extremes(ByteReader& in, Partial& partial, RecordOrder order) {
+  partial.extremes.resize(partial.extremes_count());
+  decode_stripes(in, partial, order,
+                 [&](Stripe stripe, ByteView coded) { return decode_stripe(partial, stripe, coded); });
 }
 
 }  // namespace grove

@@ -61,7 +61,7 @@ PartialEncoder::Written PartialEncoder::write(ByteWriter& out, const Partial& pa
   ByteView bands;
   if (coding == nullptr || (is_out_of_step && !sends_models)) {
     records = encode_records(partial, slot.models.edit(), follows, !partial.waves.empty());
-    if (!partial.cover->with_extremes.empty()) extremes = encode_extremes(partial);
+    if (!partial.cover->with_extremes.empty()) extremes = encode_extremes(partial, slot.models->order());
     bands = encode_bands(partial);
     if (is_out_of_step) slot.recoded_rounds += partial.round_count();
   } else {
@@ -156,8 +156,11 @@ void PartialDecoder::decode_waves(ByteReader& in, const Head& head, Partial& par
 
 void PartialDecoder::decode_sums(ByteReader& in, const Head& head, Partial& partial) {
   decode_records(in, head.form, head.slot.models.edit(), head.follows, partial, head.has_waves);
-  partial.extremes.clear();
-  if (!partial.cover->with_extremes.empty()) decode_extremes(in, partial);
+  if (partial.cover->with_extremes.empty()) {
+    partial.extremes.clear();
+  } else {
+    decode_extremes(in, partial, head.slot.models->order());
+  }
   decode_bands(in, partial);
 }
 

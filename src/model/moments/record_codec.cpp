@@ -1,8 +1,10 @@
 #include "model/moments/record_codec.h"
 
+#include <atomic>
 #include <utility>
 
 #include "model/moments/record_lanes.h"
+#include "model/moments/stripes.h"
 
 // A record is sent as its count, its sum and its spread. With r = sum / count, rounded down, the spread is
 // the sum of y(y - 1)/2 over the readings r + y. It gives the sum of squares back exactly, and unlike that it
@@ -33,8 +35,8 @@ struct Encoding {
     return value & ((Uint128{1} << bits) - 1);
   }
 
-  void code_lanes(const Partial& partial, const LaneRun& run) {
-    met_impossible |= !lane_coder().encode(partial, run, stream);
+  void code_lanes(const std::uint8_t* records, const LaneRun& run) {
+    met_impossible |= !lane_coder().encode(records, run, stream);
   }
 
   CodeWriter stream;
@@ -50,7 +52,7 @@ struct Decoding {
   }
   [[gnu::always_inline]] Uint128 code_bits(Uint128 /*value*/, unsigned bits) { return stream.get_wide(bits); }
 
-  void code_lanes(Partial& partial, const LaneRun& run) { lane_coder().decode(partial, run, stream); }
+  void code_lanes(std::uint8_t* records, const LaneRun& run) { lane_coder().decode(records, run, stream); }
 
   CodeReader stream;
 };
@@ -197,16 +199,41 @@ template <class Word, class Direction, class Byte>
   for (; place != end; place += shape.bytes) code_sums<Word>(direction, model, {}, count, shape, place);
 }
 
-template <class Direction, class MaybeConstPartial>
-Direction code_records(Direction start, MaybeConstPartial& partial, RecordForm form, SeriesModels& models,
-                       bool follows) {
-  if (!models.in_lanes().empty()) start.code_lanes(partial, {models.in_lanes(), form, follows});
+// What is the same for all stripes of a partial.
+struct Job {
+  const Partial& partial;
+  SeriesModels& models;
+  RecordForm form;
+  bool follows;
+
+  // Among the partial's records. The index may be that of the end.
+  std::size_t start_of(std::size_t series) const {
+    const Cover& cover = *partial.cover;
+    return series < cover.shapes.size() ? partial.start_of(cover.shapes[series])
+                                        : cover.bytes_per_round * partial.round_count();
+  }
+};
+
+// `records` begins with the stripe's first.
+template <class Direction, class Byte>
+Direction code_records(Direction start, const Job& job, Stripe stripe, Byte* records) {
+  const auto& [partial, models, form, follows] = job;
+  const Cover& cover = *partial.cover;
+  if (const std::span groups = models.in_lanes(); !groups.empty()) {
+    const std::size_t first = stripe.first / ModelGroup::lanes;
+    const std::size_t end = (stripe.end + ModelGroup::lanes - 1) / ModelGroup::lanes;
+    start.code_lanes(records, {std::span(cover.shapes).subspan(stripe.first, stripe.size()),
+                               partial.round_count(), groups.subspan(first, end - first), form, follows});
+  }
   // Stores of bytes may alias anything that is not local.
   Direction direction = start;
-  const Cover& cover = *partial.cover;
-  for (auto& [model, index] : models.one_by_one()) {
+  const std::size_t skipped_bytes = job.start_of(stripe.first);
+  const auto first_from = [&](std::size_t index) {
+    return std::ranges::lower_bound(job.models.one_by_one(), index, {}, &SeriesModels::Single::index);
+  };
+  for (auto& [model, index] : std::span(first_from(stripe.first), first_from(stripe.end))) {
     const SeriesRun run{cover.shapes[index], cover.series[index].count, partial.round_count(), form, follows};
-    auto* place = partial.records.data() + partial.start_of(run.shape);
+    auto* place = records + (partial.start_of(run.shape) - skipped_bytes);
     // Storing a record overwrites some of the next series, which the lanes may have decoded already.
     auto* const end = place + std::size_t{run.round_count} * run.shape.bytes;
     [[maybe_unused]] const auto next_bytes = load_field<Uint128>(end, 8 * Partial::padding_bytes);
@@ -218,6 +245,34 @@ Direction code_records(Direction start, MaybeConstPartial& partial, RecordForm f
     if constexpr (!Direction::knows_values) std::memcpy(end, &next_bytes, sizeof next_bytes);
   }
   return {direction};
+}
+
+// The bytes last until the thread codes more. `is_faithful` is cleared if they would not give the records back.
+ByteView encode_all_stripes(const Job& job, std::atomic<bool>& is_faithful) {
+  thread_local Bytes joined;
+  return encode_stripes(job.partial, job.models.order(), joined, [&](Stripe stripe) {
+    thread_local Bytes buffer;
+    const Encoding encoding = code_records(Encoding{CodeWriter(buffer)}, job, stripe,
+                                           &job.partial.records[job.start_of(stripe.first)]);
+    if (encoding.met_impossible) is_faithful = false;
+    return encoding.stream.bytes();
+  });
+}
+
+// Returns how many bytes it has read. `records` are the whole partial's.
+std::size_t decode_stripe(const Job& job, Stripe stripe, ByteView coded, std::uint8_t* records) {
+  const auto decode_to = [&](std::uint8_t* place) {
+    return code_records(Decoding{CodeReader(coded)}, job, stripe, place).stream.bytes_read();
+  };
+  if (stripe.size() == job.models.size()) return decode_to(records);
+  // Storing the last records overwrites some of the next stripe, which may be another thread's.
+  thread_local Bytes own;
+  const std::size_t start = job.start_of(stripe.first);
+  const std::size_t size = job.start_of(stripe.end) - start;
+  if (own.size() < size + Partial::padding_bytes) own.resize(size + Partial::padding_bytes);
+  const std::size_t bytes_read = decode_to(own.data());
+  std::memcpy(records + start, own.data(), size);
+  return bytes_read;
 }
 
 bool is_full(const Partial& partial) {
@@ -251,20 +306,19 @@ std::size_t plain_bytes(const Partial& partial) {
 }  // namespace
 
 ByteView encode_wave_records(const Partial& wave, SeriesModels& models, bool follows) {
-  thread_local Bytes buffer;
-  return code_records(Encoding{CodeWriter(buffer)}, wave, RecordForm::stepped, models, follows)
-      .stream.bytes();
+  std::atomic<bool> is_faithful = true;
+  return encode_all_stripes({wave, models, RecordForm::stepped, follows}, is_faithful);
 }
 
 CodedRecords encode_records(const Partial& partial, SeriesModels& models, bool follows, bool has_waves) {
   const RecordForm form = form_of(partial);
   if (form == RecordForm::empty) return {form};
-  thread_local Bytes buffer;
-  const Encoding encoding =
-      code_records(Encoding{CodeWriter(buffer)}, partial, form_beside(form, has_waves), models, follows);
-  if (!encoding.met_impossible && encoding.stream.bytes().size() <= plain_bytes(partial))
-    return {form, encoding.stream.bytes()};
+  std::atomic<bool> is_faithful = true;
+  const ByteView coded =
+      encode_all_stripes({partial, models, form_beside(form, has_waves), follows}, is_faithful);
+  if (is_faithful && coded.size() <= plain_bytes(partial)) return {form, coded};
 
+  thread_local Bytes buffer;
   CodeWriter out(buffer);
   for_each_record(partial, [&](std::size_t index, std::uint32_t /*offset*/, const Record& record) {
     const RecordShape shape = partial.cover->shapes[index];
@@ -295,9 +349,10 @@ void decode_records(ByteReader& in, RecordForm form, SeriesModels& models, bool 
     return;
   }
   partial.size_records();
-  const Decoding decoding = code_records(Decoding{CodeReader(ByteReader(in).rest())}, partial,
-                                         form_beside(form, has_waves), models, follows);
-  in.raw(decoding.stream.bytes_read());
+  const Job job{partial, models, form_beside(form, has_waves), follows};
+  decode_stripes(in, partial, models.order(), [&](Stripe stripe, ByteView coded) {
+    return decode_stripe(job, stripe, coded, partial.records.data());
+  });
 }
 
 }  // namespace grove

@@ -332,21 +332,21 @@ class Tile {
 
 // Calls visit(the shapes of a tile's series, the index of its first, a row for each round).
 template <class Visit>
-HWY_INLINE void for_each_tile(const Partial& partial, Visit visit) {
+HWY_INLINE void for_each_tile(const LaneRun& run, Visit visit) {
   thread_local std::vector<RecordRow> rows;
-  if (rows.size() < partial.round_count()) rows.resize(partial.round_count());
-  const std::span<const RecordShape> shapes = partial.cover->shapes;
+  if (rows.size() < run.round_count) rows.resize(run.round_count);
+  const std::span<const RecordShape> shapes = run.shapes;
   for (std::size_t first = 0; first < shapes.size(); first += max_row_width) {
     visit(shapes.subspan(first, std::min(max_row_width, shapes.size() - first)), first,
-          std::span(rows).first(partial.round_count()));
+          std::span(rows).first(run.round_count));
   }
 }
 
-// Calls copy(a word of a row, its place among the packed records), in the order of those places.
+// Calls copy(a word of a row, its place among the packed records), in the order of those places. Returns
+// where the next tile's records begin.
 template <class Byte, class Copy>
-HWY_INLINE void transpose(std::span<const RecordShape> shapes, std::span<RecordRow> rounds, Byte* records,
-                          Copy copy) {
-  Byte* place = records + shapes.front().bytes_before * rounds.size();
+HWY_INLINE Byte* transpose(std::span<const RecordShape> shapes, std::span<RecordRow> rounds, Byte* place,
+                           Copy copy) {
   const auto copy_record = [&](RecordRow& row, std::size_t at, RecordShape shape) {
     copy(row.heads[at], place);
     copy(row.squares[at], place + shape.squares_at);
@@ -354,29 +354,30 @@ HWY_INLINE void transpose(std::span<const RecordShape> shapes, std::span<RecordR
   };
   if (rounds.size() == 1) {
     for (std::size_t at = 0; at < shapes.size(); ++at) copy_record(rounds.front(), at, shapes[at]);
-    return;
+    return place;
   }
   for (std::size_t at = 0; at < shapes.size(); ++at) {
     const RecordShape shape = shapes[at];
     for (RecordRow& row : rounds) copy_record(row, at, shape);
   }
+  return place;
 }
 
-bool encode(const Partial& partial, const LaneRun& run, CodeWriter& out) {
+bool encode(const std::uint8_t* records, const LaneRun& run, CodeWriter& out) {
   bool is_faithful = true;
-  for_each_tile(partial, [&](auto shapes, std::size_t first, std::span<RecordRow> rounds) HWY_ATTR {
-    transpose(shapes, rounds, partial.records.data(),
+  for_each_tile(run, [&](auto shapes, std::size_t first, std::span<RecordRow> rounds) HWY_ATTR {
+    records = transpose(shapes, rounds, records,
               [](std::uint64_t& word, const std::uint8_t* place) { std::memcpy(&word, place, sizeof word); });
     is_faithful &= Tile(out, run, first, shapes.size()).code(rounds);
   });
   return is_faithful;
 }
 
-void decode(Partial& partial, const LaneRun& run, CodeReader& in) {
-  for_each_tile(partial, [&](auto shapes, std::size_t first, std::span<RecordRow> rounds) HWY_ATTR {
+void decode(std::uint8_t* records, const LaneRun& run, CodeReader& in) {
+  for_each_tile(run, [&](auto shapes, std::size_t first, std::span<RecordRow> rounds) HWY_ATTR {
     Tile(in, run, first, shapes.size()).code(rounds);
     in.check();
-    transpose(shapes, rounds, partial.records.data(),
+    records = transpose(shapes, rounds, records,
               [](std::uint64_t word, std::uint8_t* place) { std::memcpy(place, &word, sizeof word); });
   });
 }

@@ -81,7 +81,7 @@ void WaveCodec::encode(ByteWriter& out, const Partial& partial, const SeriesMode
     }
     GROVE_ASSERT(waves_[index].cover->series == wave.cover->series);
     out.raw(encode_wave_records(wave, waves_[index].models, follows));
-    if (!wave.cover->with_extremes.empty()) out.raw(encode_extremes(wave));
+    if (!wave.cover->with_extremes.empty()) out.raw(encode_extremes(wave, models.order()));
     out.raw(encode_bands(wave));
   }
 }
@@ -110,7 +110,7 @@ void WaveCodec::decode(ByteReader& in, Partial& partial, const SeriesModels& mod
     require_format(bytes <= max_bytes, "a partial is too large");
     decode_records(in, RecordForm::stepped, known.models, follows, wave);
     wave.extremes.clear();
-    if (!wave.cover->with_extremes.empty()) decode_extremes(in, wave);
+    if (!wave.cover->with_extremes.empty()) decode_extremes(in, wave, models.order());
     decode_bands(in, wave);
   }
   partial.waves.resize(count);

@@ -2,15 +2,20 @@
 
 #include <csignal>
 
+#include "base/crew.h"
 #include "io/http/server_certificate.h"
 #include "io/process/error_log.h"
 #include "io/process/upgrade.h"
 #include "nodes/api/api_server.h"
 #include "nodes/replica/converted_fork.h"
 #include "nodes/replica/replica.h"
+#include "results/turns.h"
 
 namespace grove {
 namespace {
+
+// Coding is about half of the loop's work for a record, so more would hardly shorten its turns.
+constexpr std::size_t max_coding_helpers = 3;
 
 ApiSettings api_settings(const ReplicaSettings& settings) {
   ApiSettings api{
@@ -39,6 +44,7 @@ bool serve(const std::filesystem::path& settings_file, Term resumed_term = 0) {
   raise_descriptor_limit();
 
   const ReplicaSettings settings = read_replica_settings(settings_file);
+  const Crew crew(std::min(max_coding_helpers, half_of_the_processors() / 2));
   Replica replica(loop, settings);
   replica.resume_in(resumed_term);
   leave = [&] { replica.leave(); };

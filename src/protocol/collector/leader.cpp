@@ -46,13 +46,13 @@ const Campus& Leader::newest_campus() const {
   return *newest;
 }
 
-void Leader::on_partial(LinkId link, const Partial& partial, std::unique_ptr<const PartialCoding> coding) {
+void Leader::on_partial(LinkId link, Partial partial, std::unique_ptr<const PartialCoding> coding) {
   require_format(epochs_.carries_data(), "data before any orders");
   const Feedback::Origin origin = feedback_.on_partial(link);
   if (arrived_bytes_ > most_window_records(ahead().campus()->series.size()) * arrived_bytes_per_record)
     return around_.mesh.raise(Alarm::Cause::overflow);
   arrived_bytes_ += partial.size_bytes();
-  arrivals_.push_back({partial, origin});
+  arrivals_.push_back({std::move(partial), origin});
   if (!coding || coding_bytes_ + coding->size_bytes() > max_coding_bytes) return;
   coding_bytes_ += coding->size_bytes();
   arrivals_.back().coding = std::move(coding);

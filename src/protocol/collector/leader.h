@@ -69,7 +69,7 @@ class Leader final : private Epochs::Listener {
   // These two go in the term's first entry, before any answer is given or any round can become final.
   void begin_history(LostLog lost) { feed_.add(std::move(lost)); }
   void await_edit(std::uint32_t known_version) { feed_.add(AwaitEdit{known_version}); }
-  void on_partial(LinkId link, const Partial& partial, std::unique_ptr<const PartialCoding> coding = nullptr);
+  void on_partial(LinkId link, Partial partial, std::unique_ptr<const PartialCoding> coding);
   void on_message(LinkId link, MessageType type, ByteReader& in, Micros now);
   void on_link_live();
   void on_complaint(const Complaint& complaint, Micros now) {

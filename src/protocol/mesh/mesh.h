@@ -68,7 +68,8 @@ class Mesh {
   }
 
   // For the leader.
-  // How the partial came that the listener is being given, or null.
+  // The partial that the listener is being given, and how it came coded, which may be null.
+  Partial take_partial() { return std::exchange(partial_, {}); }
   std::unique_ptr<const PartialCoding> take_coding() { return std::move(coding_); }
   void start_survey(const Survey& survey, Micros now) { begin_epoch(survey, std::nullopt, now); }
   // Of the whole campus, as of the last survey that ended, with later news of rates.
