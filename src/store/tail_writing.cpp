@@ -18,6 +18,17 @@ void copy_roughly(const std::uint8_t* from, std::size_t bytes, std::uint8_t* to)
     std::memcpy(to + done, from + done, packing_slack);
 }
 
+// Runs are read and written in order, but the processor's own fetching ahead stops at each page and
+// is late for so short a loop.
+template <bool Writes>
+void fetch_ahead(const std::uint8_t* place, std::size_t bytes) {
+  constexpr std::size_t lead_bytes = 2048;
+  constexpr std::size_t line_bytes = 64;
+  const std::uintptr_t ahead = reinterpret_cast<std::uintptr_t>(place) + lead_bytes;
+  for (std::size_t done = 0; done < bytes; done += line_bytes)
+    __builtin_prefetch(reinterpret_cast<const void*>(ahead + done), Writes ? 1 : 0);
+}
+
 // A faulty sender's record may have bits above its fields. They are no part of it, and a tail reads whole
 // bytes.
 Bytes without_excess_bits(const std::uint8_t* records, std::size_t count, RecordShape shape) {
@@ -104,6 +115,7 @@ void Tail::put(SeriesId series, RoundRange rounds, Packing packing, bool is_subt
   const std::size_t bytes = Label::bytes_before(packing, round_count);
   const std::size_t start = memory_->room_from(size_, bytes + sizeof(Label));
   std::uint8_t* const place = memory_->at(start);
+  fetch_ahead</*Writes=*/true>(place, bytes + sizeof(Label));
   fill(place, place + bytes);
   new (place + bytes) Label{rounds.end, previous, packing, round_count,
                             static_cast<std::uint16_t>(std::min<Round>(lead, Label::unknown_lead))};
@@ -166,80 +178,9 @@ void Tail::add(SeriesId series, RoundRange rounds, const Cell& cell) {
   }
 }
 
-void Tail::add(const Partial& partial, std::span<std::uint64_t> counts) {
-  const Cover& cover = *partial.cover;
-  if (cover.series.empty()) return;
-  GROVE_ASSERT(partial.rounds.end <= no_round && family_of(cover.series.back().series) == 0);
-  make_room_for(cover.series.back().series);
-  const std::size_t round_count = partial.round_count();
-  for (RoundRange rounds{0, partial.rounds.first}; rounds.end < partial.rounds.end;) {
-    rounds = {rounds.end, std::min(partial.rounds.end, end_of_run_from(rounds.end))};
-    const Extremes* extremes = partial.extremes.data();
-    const std::uint32_t* bands = partial.band_counts.data();
-    for (std::size_t index = 0; index < cover.series.size(); ++index) {
-      const CoverSeries& series = cover.series[index];
-      const RecordShape& shape = cover.shapes[index];
-      Packing packing;
-      packing.count_bytes = shape.sum_at;
-      packing.sum_bytes = shape.squares_at - shape.sum_at;
-      packing.squares_bytes = shape.bytes - shape.squares_at;
-      packing.band_count = series.band_count;
-      add_part({series.series, partial.rounds.first, &shape, packing,
-                &partial.records[partial.start_of(shape)], series.has_extremes ? extremes : nullptr, bands},
-               rounds, counts.data());
-      if (series.has_extremes) extremes += round_count;
-      bands += round_count * series.band_count;
-    }
-  }
-}
-
-void Tail::add_part(const SeriesPart& part, RoundRange rounds, std::uint64_t* counts) {
-  const std::size_t bytes = part.packing.bytes_of_sums();
-  const std::size_t first = rounds.first - part.first;
-  const std::size_t end = rounds.end - part.first;
-  const std::uint8_t* const records = part.sums;
-  with_sums_loader(part.packing, [&](auto load) {
-    using Loaded = decltype(load(records));
-    Loaded total;
-    Loaded used_bits;
-    bool is_full = true;
-    for (std::size_t next = first; next < end; ++next) {
-      const Loaded sums = load(records + next * bytes);
-      total += sums;
-      counts[next] += sums.count;
-      is_full &= sums.count != 0;
-      used_bits.sum |= sums.sum;
-      used_bits.sum_squares |= sums.sum_squares;
-    }
-    if (bits_to_hold(used_bits.sum) > part.shape->sum_bits ||
-        bits_to_hold(used_bits.sum_squares) > part.shape->square_bits) [[unlikely]] {
-      const Bytes clean = without_excess_bits(records, end, *part.shape);
-      SeriesPart clean_part = part;
-      clean_part.sums = clean.data();
-      std::vector<std::uint64_t> counted_already(end);
-      return add_part(clean_part, rounds, counted_already.data());
-    }
-    if (is_full) [[likely]]
-      return void(add_run(part, rounds) += total);
-
-    // A run starts and ends with a reading. Sums of no reading count for nothing, so it must not hold any.
-    for (std::size_t start = first, last = 0; start < end && total.count != 0; start = last + 1) {
-      last = start;
-      Loaded of_run = load(records + start * bytes);
-      if (of_run.count == 0) continue;
-      for (std::size_t next = start + 1; next < end && next <= last + min_gap_between_runs; ++next) {
-        const Loaded sums = load(records + next * bytes);
-        if (sums.count == 0 && sums != Loaded{}) break;
-        if (sums.count != 0) last = next;
-        of_run += sums;
-      }
-      add_run(part, {part.first + start, part.first + last + 1}) += of_run;
-    }
-  });
-}
-
-// Returns the sums of the open subtotal, to which the caller adds the run's.
-Sums& Tail::add_run(const SeriesPart& part, RoundRange rounds) {
+// Returns the sums of the open subtotal, to which the caller adds the run's. As a call of its own it would read
+// its arguments back as a vector, and so wait for all earlier stores to the tail.
+[[gnu::always_inline]] inline Sums& Tail::add_run(const SeriesPart& part, RoundRange rounds) {
   const std::size_t first = rounds.first - part.first;
   const std::size_t band_count = part.packing.band_count;
   const auto extremes = part.extremes == nullptr ? std::span<const Extremes>()
@@ -281,6 +222,79 @@ Sums& Tail::add_run(const SeriesPart& part, RoundRange rounds) {
     for (const std::uint32_t count : bands) put_number(place, count, packing.band_bytes);
   });
   return subtotals.sums[part.series];
+}
+
+void Tail::add(const Partial& partial, std::span<std::uint64_t> counts) {
+  const Cover& cover = *partial.cover;
+  if (cover.series.empty()) return;
+  GROVE_ASSERT(partial.rounds.end <= no_round && family_of(cover.series.back().series) == 0);
+  make_room_for(cover.series.back().series);
+  const std::size_t round_count = partial.round_count();
+  for (RoundRange rounds{0, partial.rounds.first}; rounds.end < partial.rounds.end;) {
+    rounds = {rounds.end, std::min(partial.rounds.end, end_of_run_from(rounds.end))};
+    const Extremes* extremes = partial.extremes.data();
+    const std::uint32_t* bands = partial.band_counts.data();
+    for (std::size_t index = 0; index < cover.series.size(); ++index) {
+      const CoverSeries& series = cover.series[index];
+      const RecordShape& shape = cover.shapes[index];
+      Packing packing;
+      packing.count_bytes = shape.sum_at;
+      packing.sum_bytes = shape.squares_at - shape.sum_at;
+      packing.squares_bytes = shape.bytes - shape.squares_at;
+      packing.band_count = series.band_count;
+      add_part({series.series, partial.rounds.first, &shape, packing,
+                &partial.records[partial.start_of(shape)], series.has_extremes ? extremes : nullptr, bands},
+               rounds, counts.data());
+      if (series.has_extremes) extremes += round_count;
+      bands += round_count * series.band_count;
+    }
+  }
+}
+
+void Tail::add_part(const SeriesPart& part, RoundRange rounds, std::uint64_t* counts) {
+  const std::size_t bytes = part.packing.bytes_of_sums();
+  const std::size_t first = rounds.first - part.first;
+  const std::size_t end = rounds.end - part.first;
+  const std::uint8_t* const records = part.sums;
+  fetch_ahead</*Writes=*/false>(records + first * bytes, rounds.size() * bytes);
+  with_sums_loader(part.packing, [&](auto load) {
+    using Loaded = decltype(load(records));
+    Loaded total;
+    Loaded used_bits;
+    bool is_full = true;
+    for (std::size_t next = first; next < end; ++next) {
+      const Loaded sums = load(records + next * bytes);
+      total += sums;
+      counts[next] += sums.count;
+      is_full &= sums.count != 0;
+      used_bits.sum |= sums.sum;
+      used_bits.sum_squares |= sums.sum_squares;
+    }
+    if (bits_to_hold(used_bits.sum) > part.shape->sum_bits ||
+        bits_to_hold(used_bits.sum_squares) > part.shape->square_bits) [[unlikely]] {
+      const Bytes clean = without_excess_bits(records, end, *part.shape);
+      SeriesPart clean_part = part;
+      clean_part.sums = clean.data();
+      std::vector<std::uint64_t> counted_already(end);
+      return add_part(clean_part, rounds, counted_already.data());
+    }
+    if (is_full) [[likely]]
+      return void(add_run(part, rounds) += total);
+
+    // A run starts and ends with a reading. Sums of no reading count for nothing, so it must not hold any.
+    for (std::size_t start = first, last = 0; start < end && total.count != 0; start = last + 1) {
+      last = start;
+      Loaded of_run = load(records + start * bytes);
+      if (of_run.count == 0) continue;
+      for (std::size_t next = start + 1; next < end && next <= last + min_gap_between_runs; ++next) {
+        const Loaded sums = load(records + next * bytes);
+        if (sums.count == 0 && sums != Loaded{}) break;
+        if (sums.count != 0) last = next;
+        of_run += sums;
+      }
+      add_run(part, {part.first + start, part.first + last + 1}) += of_run;
+    }
+  });
 }
 
 }  // namespace grove::store
