@@ -1,0 +1,1 @@
+grove_test(stripes grove_moments)
