@@ -178,8 +178,8 @@ void Tail::add(SeriesId series, RoundRange rounds, const Cell& cell) {
   }
 }
 
-// Returns the sums of the open subtotal, to which the caller adds the run's. As a call of its own it would read
-// its arguments back as a vector, and so wait for all earlier stores to the tail.
+// Returns the sums of the open subtotal, to which the caller adds the run's. As a call of its own it would
+// read its arguments back as a vector, and so wait for all earlier stores to the tail.
 [[gnu::always_inline]] inline Sums& Tail::add_run(const SeriesPart& part, RoundRange rounds) {
   const std::size_t first = rounds.first - part.first;
   const std::size_t band_count = part.packing.band_count;

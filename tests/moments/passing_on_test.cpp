@@ -117,7 +117,8 @@ TEST(PassingOn, TheLogIsRightWhateverComesBetween) {
       rounds.end = rounds.first + 1 + random() % 12;
       const SensorSet ids = sensor_range(random() % 15 == 0 ? 3 : 0, sensors.end());
       Partial partial = sensors.partial(ids, rounds);
-      if (random() % 6 == 0) partial.waves.emplace_back(sensors.partial(ids, wave_rounds(rounds, 2))).shift = 2;
+      if (random() % 6 == 0)
+        partial.waves.emplace_back(sensors.partial(ids, wave_rounds(rounds, 2))).shift = 2;
       Link& link = links[random() % 20 == 0 ? 1 : 0];
       waiting.push_back(link.decode(link.encode(partial)));
       if (random() % 25 == 0) waiting.pop_back();

@@ -69,7 +69,8 @@ TEST(PackedJoin, AChildThatDisagreesOnAMetricSpoilsNoOtherSeries) {
   }
 }
 
-// Rounds leave between arrivals, so a slow child brings rounds that its siblings' partials have given already.
+// Rounds leave between arrivals, so a slow child brings rounds that its siblings' partials have given
+// already.
 TEST(PendingRounds, EveryReadingLeavesOnceWhetherItWaitedPackedOrInATable) {
   constexpr std::uint32_t block_rounds = 16;
   constexpr Round end = 4 * block_rounds;

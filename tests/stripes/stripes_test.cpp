@@ -24,7 +24,8 @@ std::vector<Partial> stream_of(SeriesId series) {
     const MadeUpSensors sensors{series, 2, partials.size() * 3};
     const SensorSet all = sensor_range(0, sensors.end());
     Partial& partial = partials.emplace_back(sensors.partial(all, rounds));
-    if (partials.size() == 2) partial.waves.emplace_back(sensors.partial(all, wave_rounds(rounds, 3))).shift = 3;
+    if (partials.size() == 2)
+      partial.waves.emplace_back(sensors.partial(all, wave_rounds(rounds, 3))).shift = 3;
   }
   return partials;
 }
@@ -98,7 +99,8 @@ TEST(Stripes, OneThatIsLongerOrShorterThanItsCodesIsRefused) {
   for (const std::size_t read : {1, 2, 3}) {
     ByteReader in(bytes);
     const auto decode = [&] {
-      decode_each_stripe(in, partial, [&](Stripe stripe, ByteView) { return stripe.first == 2048 ? read : 2; });
+      decode_each_stripe(in, partial,
+                         [&](Stripe stripe, ByteView) { return stripe.first == 2048 ? read : 2; });
     };
     if (read == 2) {
       EXPECT_NO_THROW(decode());

@@ -40,7 +40,8 @@ struct MadeUpSensors {
 
  private:
   static CoverSeries one_of(SeriesId series) {
-    constexpr std::array<std::uint64_t, 7> steps{16, 100, 16'500, 500'000, 100, 16'500, std::uint64_t{1} << 40};
+    constexpr std::array<std::uint64_t, 7> steps{
+        16, 100, 16'500, 500'000, 100, 16'500, std::uint64_t{1} << 40};
     return {series, 1, steps[series % steps.size()], series % 3 == 0,
             static_cast<std::uint8_t>(series % 5 == 0 ? 3 : 0)};
   }

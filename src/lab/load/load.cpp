@@ -38,7 +38,8 @@ std::size_t worker_count(const LoadOptions& options, std::size_t sources, std::s
   const std::size_t cores = lab::allowed_cores().size();
   const std::size_t usual =
       options.loggers.empty()
-          ? std::min(std::max(sources / least_sources_per_worker, sensors / sensors_per_worker), cores / cores_per_worker)
+          ? std::min(std::max(sources / least_sources_per_worker, sensors / sensors_per_worker),
+                     cores / cores_per_worker)
           : std::min(sources / least_gateways_per_worker, cores - cores / cores_per_worker);
   const std::size_t for_speed = std::max(usual, std::min(sources / most_sources_per_worker, cores));
   return std::max<std::size_t>(for_descriptors, options.workers > 0 ? options.workers : for_speed);

@@ -69,7 +69,8 @@ void for_each_filled_record(MaybeConstPartial& partial, Stripe stripe, Visit vis
   const std::size_t rounds = partial.round_count();
   const auto first = std::ranges::lower_bound(cover.with_extremes, stripe.first);
   auto* extremes = partial.extremes.data() + (first - cover.with_extremes.begin()) * rounds;
-  for (const std::uint32_t index : std::span(first, std::ranges::lower_bound(cover.with_extremes, stripe.end))) {
+  for (const std::uint32_t index :
+       std::span(first, std::ranges::lower_bound(cover.with_extremes, stripe.end))) {
     const RecordShape shape = cover.shapes[index];
     const std::uint64_t steps = cover.series[index].steps;
     const std::uint8_t* place = &partial.records[shape.bytes_before * rounds];
@@ -93,14 +94,15 @@ void for_each_filled_record(MaybeConstPartial& partial, Stripe stripe, Visit vis
   CodeWriter out(buffer);
   HolderCode lowest(*partial.cover);
   HolderCode highest(*partial.cover);
-  for_each_filled_record(partial, stripe, [&](std::uint64_t /*steps*/, const auto& record, const Extremes& extremes) {
-    lowest.put(out, extremes.min_sensor);
-    if (record.count == 1) return;
-    highest.put(out, extremes.max_sensor);
-    const Centre centre(record);
-    out.put_rice(centre.mean - extremes.min, centre.rice_parameter);
-    out.put_rice(extremes.max - centre.mean, centre.rice_parameter);
-  });
+  for_each_filled_record(partial, stripe,
+                         [&](std::uint64_t /*steps*/, const auto& record, const Extremes& extremes) {
+                           lowest.put(out, extremes.min_sensor);
+                           if (record.count == 1) return;
+                           highest.put(out, extremes.max_sensor);
+                           const Centre centre(record);
+                           out.put_rice(centre.mean - extremes.min, centre.rice_parameter);
+                           out.put_rice(extremes.max - centre.mean, centre.rice_parameter);
+                         });
   return out.bytes();
 }
 
@@ -129,7 +131,8 @@ void for_each_filled_record(MaybeConstPartial& partial, Stripe stripe, Visit vis
 ByteView encode_extremes(const Partial& partial, RecordOrder order) {
   GROVE_ASSERT(partial.extremes.size() == partial.extremes_count());
   thread_local Bytes joined;
-  return encode_stripes(partial, order, joined, [&](Stripe stripe) { return encode_stripe(partial, stripe); });
+  return encode_stripes(partial, order, joined,
+                        [&](Stripe stripe) { return encode_stripe(partial, stripe); });
 }
 
 void decode_extremes(ByteReader& in, Partial& partial, RecordOrder order) {

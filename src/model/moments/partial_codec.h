@@ -25,7 +25,9 @@ struct PartialCoding {
   SharedModels after;
   Bytes bytes;
 
-  std::size_t size_bytes() const { return bytes.size() + after->size() * sizeof(ModelGroup) / ModelGroup::lanes; }
+  std::size_t size_bytes() const {
+    return bytes.size() + after->size() * sizeof(ModelGroup) / ModelGroup::lanes;
+  }
 };
 
 class PartialEncoder {

@@ -247,7 +247,8 @@ Direction code_records(Direction start, const Job& job, Stripe stripe, Byte* rec
   return {direction};
 }
 
-// The bytes last until the thread codes more. `is_faithful` is cleared if they would not give the records back.
+// The bytes last until the thread codes more. `is_faithful` is cleared if they would not give the records
+// back.
 ByteView encode_all_stripes(const Job& job, std::atomic<bool>& is_faithful) {
   thread_local Bytes joined;
   return encode_stripes(job.partial, job.models.order(), joined, [&](Stripe stripe) {

@@ -366,8 +366,9 @@ HWY_INLINE Byte* transpose(std::span<const RecordShape> shapes, std::span<Record
 bool encode(const std::uint8_t* records, const LaneRun& run, CodeWriter& out) {
   bool is_faithful = true;
   for_each_tile(run, [&](auto shapes, std::size_t first, std::span<RecordRow> rounds) HWY_ATTR {
-    records = transpose(shapes, rounds, records,
-              [](std::uint64_t& word, const std::uint8_t* place) { std::memcpy(&word, place, sizeof word); });
+    records = transpose(shapes, rounds, records, [](std::uint64_t& word, const std::uint8_t* place) {
+      std::memcpy(&word, place, sizeof word);
+    });
     is_faithful &= Tile(out, run, first, shapes.size()).code(rounds);
   });
   return is_faithful;
@@ -377,8 +378,9 @@ void decode(std::uint8_t* records, const LaneRun& run, CodeReader& in) {
   for_each_tile(run, [&](auto shapes, std::size_t first, std::span<RecordRow> rounds) HWY_ATTR {
     Tile(in, run, first, shapes.size()).code(rounds);
     in.check();
-    records = transpose(shapes, rounds, records,
-              [](std::uint64_t word, std::uint8_t* place) { std::memcpy(place, &word, sizeof word); });
+    records = transpose(shapes, rounds, records, [](std::uint64_t word, std::uint8_t* place) {
+      std::memcpy(place, &word, sizeof word);
+    });
   });
 }
 

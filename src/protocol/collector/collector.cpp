@@ -109,7 +109,8 @@ void Collector::on_session_end(MeshLink& link, Micros /*now*/) {
 }
 
 void Collector::on_partial(MeshLink& link, Route /*route*/, const Partial& /*partial*/, Micros /*now*/) {
-  if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_partial(link.id, mesh_.take_partial(), mesh_.take_coding());
+  if (leads() && mesh_.epoch().term == leader_->term())
+    leader_->on_partial(link.id, mesh_.take_partial(), mesh_.take_coding());
 }
 
 void Collector::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) {

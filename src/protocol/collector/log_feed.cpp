@@ -14,7 +14,8 @@ Micros LogFeed::entry_time() {
   return *unix_time_;
 }
 
-bool LogFeed::add(Partial partial, const Feedback::Origin& origin, std::unique_ptr<const PartialCoding> coding) {
+bool LogFeed::add(Partial partial, const Feedback::Origin& origin,
+                  std::unique_ptr<const PartialCoding> coding) {
   if (!ahead_.offer(partial, entry_time())) return false;
   codings_.resize(commands_.size());
   codings_.push_back(std::move(coding));
@@ -46,7 +47,8 @@ void LogFeed::propose(Micros now) {
     writer_ = {};
   if (writer_.opens_chapter()) chapter_start_ = now;
   ahead_.finish_entry(writer_.opens_chapter(), *unix_time_);
-  OwnEntry& entry = unapplied_.emplace_back(OwnEntry{term_, std::exchange(commands_, {}), std::exchange(codings_, {})});
+  OwnEntry& entry =
+      unapplied_.emplace_back(OwnEntry{term_, std::exchange(commands_, {}), std::exchange(codings_, {})});
   log_.propose(writer_.write(entry, *std::exchange(unix_time_, std::nullopt)));
   proposed_.push_back(std::exchange(waiters_, {}));
   last_entry_ = now;

@@ -23,7 +23,8 @@ class LogFeed {
   // it.
   const Ledger& ahead() const { return ahead_; }
   // False, with nothing queued, if the partial conflicts.
-  bool add(Partial partial, const Feedback::Origin& origin, std::unique_ptr<const PartialCoding> coding = nullptr);
+  bool add(Partial partial, const Feedback::Origin& origin,
+           std::unique_ptr<const PartialCoding> coding = nullptr);
   void add(Command command, Answer answer = {});
   // Makes sure of an entry, even an empty one. `then` is called once all that is queued is committed.
   void after_commit(std::function<void()> then);

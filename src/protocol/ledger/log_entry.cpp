@@ -55,7 +55,8 @@ Bytes EntryWriter::write(OwnEntry& entry, Micros unix_time) {
   return write(entry.term, unix_time, entry.commands, &entry);
 }
 
-void EntryWriter::write_partial(ByteWriter& out, const Partial& partial, OwnEntry* own, std::size_t position) {
+void EntryWriter::write_partial(ByteWriter& out, const Partial& partial, OwnEntry* own,
+                                std::size_t position) {
   if (const auto coding = own != nullptr ? std::move(own->codings[position]) : nullptr) {
     partials_.pass_on(out, partial, *coding);
   } else {

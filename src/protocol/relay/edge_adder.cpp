@@ -106,7 +106,8 @@ std::size_t EdgeAdder::add_series(const Cell* rows, std::size_t series, Partial&
   const std::span records(scratch);
   for (const std::uint32_t index : runs_by_series_[series]) {
     const Run& run = runs_[index];
-    const SensorColumns columns{rows + run.first_column, layout_.columns(), run.lease.count, run.columns_each};
+    const SensorColumns columns{rows + run.first_column, layout_.columns(), run.lease.count,
+                                run.columns_each};
     require_format(add_readings(columns, records) <= run.lease.steps, "a reading is out of range");
   }
   const RecordShape shape = partial.cover->shapes[series];
