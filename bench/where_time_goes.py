@@ -22,7 +22,8 @@ FIGURES = ("rounds_per_s", "share_of_bound", "wrong", "refused", "saved_p50_ms",
            "saved_p99_ms", "saved_max_ms", "final_p50_ms", "final_p90_ms", "final_p99_ms",
            "offer_delay_p99_ms", "cores")
 
-Times = tuple[float, float, float]  # Seconds of computing, in the kernel, and waiting for a core.
+# Seconds of computing, in the kernel, and waiting for a core, and how often it got one.
+Times = tuple[float, float, float, float]
 
 
 def stat_of(thread: Path) -> list[str]:
@@ -37,8 +38,10 @@ def snapshot(pids: list[int]) -> dict[Path, Times]:
     times = {}
     for thread in (thread for pid in pids for thread in threads_of(pid)):
         with suppress(OSError):
-            stat, waited_ns = stat_of(thread), int((thread / "schedstat").read_text().split()[1])
-            times[thread] = (int(stat[11]) / TICKS_PER_S, int(stat[12]) / TICKS_PER_S, waited_ns / 1e9)
+            stat = stat_of(thread)
+            _, waited_ns, turns = map(int, (thread / "schedstat").read_text().split())
+            computing, kernel = (int(ticks) / TICKS_PER_S for ticks in stat[11:13])
+            times[thread] = (computing, kernel, waited_ns / 1e9, turns)
     return times
 
 
@@ -68,11 +71,11 @@ def measure(folder: Path, seconds: float) -> list[str]:
     for role, pids in roles.items():
         began, first = before[role]
         length = time.monotonic() - began
-        shares = {thread: [(new - old) / length for new, old in zip(times, first.get(thread, (0, 0, 0)))]
+        shares = {thread: [(new - old) / length for new, old in zip(times, first.get(thread, (0, 0, 0, 0)))]
                   for thread, times in snapshot(pids).items()}
-        lines.append("{}: {:.2f} computing, {:.2f} kernel, {:.2f} waiting for a core".format(
+        lines.append("{}: {:.2f} computing, {:.2f} kernel, {:.2f} waiting for a core, {:.0f} turns/s".format(
             role, *map(sum, zip(*shares.values()))))
-        busiest = sorted(shares, key=lambda thread: -sum(shares[thread]))
+        busiest = sorted(shares, key=lambda thread: -sum(shares[thread][:3]))
         if role == "relays":
             count = len(busiest)
             ranks = {"most": 0, "p99": count // 100, "p90": count // 10, "p50": count // 2}
@@ -83,7 +86,7 @@ def measure(folder: Path, seconds: float) -> list[str]:
             continue
         for thread in dict.fromkeys([Path(f"/proc/{leader}/task/{leader}"), *busiest[:4]]):
             name = "loop" if thread.name == str(leader) else "thread"
-            computing, kernel, waiting = shares[thread]
+            computing, kernel, waiting, _ = shares[thread]
             lines.append(f"  {name}: {computing:.2f} computing, {kernel:.2f} kernel, {waiting:.2f} waiting, "
                          f"{on_disk.get(thread, 0):.2f} disk")
     return lines
