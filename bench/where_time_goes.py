@@ -35,7 +35,7 @@ def threads_of(pid: int) -> list[Path]:
 
 
 def snapshot(pids: list[int]) -> dict[Path, Times]:
-    times = {}
+    times: dict[Path, Times] = {}
     for thread in (thread for pid in pids for thread in threads_of(pid)):
         with suppress(OSError):
             stat = stat_of(thread)

@@ -24,9 +24,8 @@ template <bool Writes>
 void fetch_ahead(const std::uint8_t* place, std::size_t bytes) {
   constexpr std::size_t lead_bytes = 2048;
   constexpr std::size_t line_bytes = 64;
-  const std::uintptr_t ahead = reinterpret_cast<std::uintptr_t>(place) + lead_bytes;
   for (std::size_t done = 0; done < bytes; done += line_bytes)
-    __builtin_prefetch(reinterpret_cast<const void*>(ahead + done), Writes ? 1 : 0);
+    __builtin_prefetch(place + lead_bytes + done, Writes ? 1 : 0);
 }
 
 // A faulty sender's record may have bits above its fields. They are no part of it, and a tail reads whole

@@ -22,6 +22,9 @@ constexpr std::size_t most_sources_per_worker = 500;
 // At full speed a few large sources have as much work as many small ones.
 constexpr std::size_t sensors_per_worker = 25'000;
 constexpr unsigned cores_per_worker = 4;
+// The kernel's links run on the sender's time, so on a small machine a quarter of the cores would set the
+// rate.
+constexpr std::size_t least_workers = 4;
 
 std::shared_ptr<Board> make_shared_board(std::size_t segments) {
   const std::size_t bytes = sizeof(Board) + segments * sizeof(Absence);
@@ -36,10 +39,10 @@ std::size_t worker_count(const LoadOptions& options, std::size_t sources, std::s
   // A source has a second connection while it fails over.
   const std::size_t for_descriptors = 1 + sources / (raise_descriptor_limit() / 2);
   const std::size_t cores = lab::allowed_cores().size();
+  const std::size_t most = std::max(cores / cores_per_worker, std::min(cores / 2, least_workers));
   const std::size_t usual =
       options.loggers.empty()
-          ? std::min(std::max(sources / least_sources_per_worker, sensors / sensors_per_worker),
-                     cores / cores_per_worker)
+          ? std::min(std::max(sources / least_sources_per_worker, sensors / sensors_per_worker), most)
           : std::min(sources / least_gateways_per_worker, cores - cores / cores_per_worker);
   const std::size_t for_speed = std::max(usual, std::min(sources / most_sources_per_worker, cores));
   return std::max<std::size_t>(for_descriptors, options.workers > 0 ? options.workers : for_speed);
