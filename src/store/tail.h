@@ -36,6 +36,7 @@ class Tail {
   // Adds the cell, which has a reading, to each of the rounds.
   void add(SeriesId series, RoundRange rounds, const Cell& cell);
   // Leaves out its waves. It also adds the readings of each round to `counts`, which has a place for each.
+  // The thread's Crew helps with a large one. Nothing that a reader sees depends on that, nor does bytes().
   void add(const Partial& partial, std::span<std::uint64_t> counts);
 
   std::size_t bytes() const { return size_; }
@@ -64,7 +65,7 @@ class Tail {
   using Link = std::uint32_t;  // Where a run's label lies, or 0 for none.
   struct Label;
   struct OpenSubtotals;
-  struct SeriesPart;
+  class Writer;
 
   struct Family {
     // By number. A copy may find links past its size.
@@ -76,12 +77,7 @@ class Tail {
   // In tail_writing.cpp.
   void make_room_for(SeriesId series);
   Round end_of_run_from(Round round);
-  void add_part(const SeriesPart& part, RoundRange rounds, std::uint64_t* counts);
-  Sums& add_run(const SeriesPart& part, RoundRange rounds);
-  Cells& subtotals_with(SeriesId series, RoundRange rounds);
-  void put_subtotal(SeriesId series);
-  template <class Fill>
-  void put(SeriesId series, RoundRange rounds, Packing packing, bool is_subtotal, Fill fill);
+  void add_in_stripes(const Partial& partial, RoundRange rounds, std::span<std::uint64_t> counts);
 
   template <class Visit>
   void walk(SeriesId series, const RoundRange& rounds, Visit visit) const;

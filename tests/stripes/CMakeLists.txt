@@ -1,1 +1,1 @@
-grove_test(stripes grove_moments)
+grove_test(stripes grove_store)

@@ -14,8 +14,9 @@
 namespace grove {
 namespace {
 
-// Coding is about half of the loop's work for a record, so more would hardly shorten its turns.
-constexpr std::size_t max_coding_helpers = 3;
+// They share the decoding and the appending of large partials. With more, the rest would fill the loop's
+// turns.
+constexpr std::size_t max_loop_helpers = 3;
 
 ApiSettings api_settings(const ReplicaSettings& settings) {
   ApiSettings api{
@@ -44,7 +45,7 @@ bool serve(const std::filesystem::path& settings_file, Term resumed_term = 0) {
   raise_descriptor_limit();
 
   const ReplicaSettings settings = read_replica_settings(settings_file);
-  const Crew crew(std::min(max_coding_helpers, half_of_the_processors() / 2));
+  const Crew crew(std::min(max_loop_helpers, half_of_the_processors() / 2));
   Replica replica(loop, settings);
   replica.resume_in(resumed_term);
   leave = [&] { replica.leave(); };
