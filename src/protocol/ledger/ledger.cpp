@@ -111,12 +111,7 @@ Present::Outlook Ledger::outlook(Micros unix_time) const {
 }
 
 bool Ledger::has_series_of(const Partial& partial) const {
-  const Campus& current = *campus();
-  return std::ranges::all_of(partial.cover->series, [&](const CoverSeries& part) {
-    return part.series < current.series.size() &&
-           part ==
-               CoverSeries::of(part.series, part.count, current.metrics[current.series[part.series].metric]);
-  });
+  return fitting_covers_.fits(partial.cover, campus());
 }
 
 bool Ledger::offer(const Partial& partial, Micros unix_time) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/ledger/cohorts.h"
+#include "protocol/ledger/fitting_covers.h"
 #include "protocol/ledger/gaps.h"
 #include "protocol/ledger/journals.h"
 #include "protocol/ledger/last_readings.h"
@@ -231,6 +232,7 @@ class Ledger {
   bool has_advanced_ = false;  // The present, in this entry.
   SensorSet retired_;
   mutable Cohorts cohorts_;
+  mutable FittingCovers fitting_covers_;
   std::shared_ptr<const Namesakes> namesakes_;
 };
 
