@@ -12,7 +12,7 @@ constexpr SeriesId series_count = 300;
 std::shared_ptr<const Campus> campus_with(std::uint64_t steps) {
   auto campus = std::make_shared<Campus>();
   campus->metrics.emplace_back().steps = steps;
-  campus->series.resize(series_count);
+  for (SeriesId id = 0; id < series_count; ++id) campus->series.push_back({});
   return campus;
 }
 

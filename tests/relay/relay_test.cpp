@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "support/made_up_partials.h"
 #include "support/partials.h"
 #include "support/recording_transport.h"
 
@@ -454,6 +455,31 @@ TEST_F(RelayTest, InConvoysRoundsGatherOnlyWhileMoreOfTheirFrameIsAwaited) {
   hear_round(right, 4);
   EXPECT_THAT(forwarded(), IsEmpty());
   hear_round(right, 5);
+  EXPECT_THAT(forwarded(), SizeIs(1));
+}
+
+TEST_F(RelayTest, InOverloadRoundsOfManySeriesGatherToWholeStrides) {
+  give_orders({left, right});
+  hear(parent, Credit{.serial = 2, .window = 64, .is_loaded = true, .framing = {4, 64}});
+  const testing::MadeUpSensors sensors{1200, 1};
+  const auto hear_rounds = [&](NodeId child, RoundRange rounds) {
+    const SensorId first = child == left ? 0 : 600;
+    Bytes body;
+    ByteWriter out(body);
+    encode(out, Route{});
+    encoders[child].encode(out, sensors.partial(sensor_range(first, first + 600), rounds));
+    hear(child, testing::frame(MessageType::partial, body));
+    hear(child, Mark{0, rounds.end});
+    pass(100 * millisecond);
+  };
+  hear_rounds(left, {0, 6});
+  hear_rounds(right, {0, 3});
+  EXPECT_THAT(forwarded(), IsEmpty());
+  hear_rounds(right, {3, 4});
+  EXPECT_THAT(forwarded(), SizeIs(1));
+  hear_rounds(right, {4, 5});
+  EXPECT_THAT(forwarded(), IsEmpty());
+  hear_rounds(right, {5, 6});
   EXPECT_THAT(forwarded(), SizeIs(1));
 }
 

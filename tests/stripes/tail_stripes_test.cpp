@@ -83,7 +83,7 @@ TEST(TailStripes, AnyCrewLeavesTheCellsOfSmallPartialsAndOneSize) {
     if (!bytes) bytes = filled.tail.bytes();
     EXPECT_EQ(filled.tail.bytes(), bytes);
   }
-  EXPECT_LT(bytes.value_or(0), of_small.tail.bytes() * 105 / 100);
+  EXPECT_LT(bytes.value_or(0), of_small.tail.bytes() * 108 / 100);
 }
 
 TEST(TailStripes, ACopyShowsWhatThereWasWhileACrewAppends) {

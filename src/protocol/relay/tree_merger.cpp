@@ -151,17 +151,23 @@ Micros TreeMerger::decide(const Credit& credit, bool short_of_memory, Micros now
   if (!credit.is_loaded && oldest.end < no_round && oldest.end <= awaited_)
     hold_.note_wait(std::min({now - oldest.time, hold_.for_child(credit), hold_.planned()}));
   const Micros deadline = excuse_overdue(credit, short_of_memory, now);
-  ready_below_ = ready_end(credit.framing);
+  ready_below_ = ready_end(credit);
   if (ready_round(false) != no_round)
     ready_times_.on_ready(std::min(ready_below_, main_.pending().end_round()), now);
   return deadline;
 }
 
-// In convoys, the rounds of a frame that is still coming in gather into longer partials. They do so only
-// while later rounds wait for an input, so the deadline for that input frees them too.
-Round TreeMerger::ready_end(const Framing& framing) const {
-  if (!framing.is_convoy || main_.pending().end_round() <= awaited_) return awaited_;
-  return awaited_ - awaited_ % std::clamp(framing.stride / 4, 1U, convoy_partial_rounds);
+// In convoys, and in any overload if they have many series, the rounds of a frame that is still coming in
+// gather into longer partials. They do so only while later rounds wait for an input, so the deadline for that
+// input frees them too.
+Round TreeMerger::ready_end(const Credit& credit) const {
+  constexpr std::size_t many_series = 1024;
+  const Framing& framing = credit.framing;
+  const bool gathers =
+      framing.is_convoy || (credit.is_loaded && main_.pending().series_count() >= many_series);
+  if (!gathers || main_.pending().end_round() <= awaited_) return awaited_;
+  const std::uint32_t rounds = framing.is_convoy ? framing.stride / 4 : framing.stride;
+  return awaited_ - awaited_ % std::clamp(rounds, 1U, convoy_partial_rounds);
 }
 
 Micros TreeMerger::excuse_overdue(const Credit& credit, bool short_of_memory, Micros now) {

@@ -76,7 +76,7 @@ class TreeMerger {
   Micros overtaken_in_overload() const { return tempo_.window_time() / 2; }
   bool is_long_overtaken(Round end, const Credit& credit, Micros now) const;
   void find_awaited(Round floor);
-  Round ready_end(const Framing& framing) const;
+  Round ready_end(const Credit& credit) const;
   Micros excuse_overdue(const Credit& credit, bool short_of_memory, Micros now);
 
   Tempo tempo_{.block_rounds = 32, .window_rounds = max_window_rounds};  // Until there are orders.
