@@ -400,26 +400,6 @@ TEST_F(RelayTest, RepeatsAChallengedRequestOnlyOnceItsSourceHasAnsweredSince) {
   EXPECT_EQ(transport.take<Request>(parent).at(0).challenge, 5);
 }
 
-TEST_F(RelayTest, CreditGoesDownOnceItAllowsAnotherStrideAndSmallerStepsInTheEnd) {
-  give_orders({left});
-  const auto ends_told = [&](std::uint64_t serial, Round floor) {
-    hear(parent,
-         Credit{.serial = serial, .floor = floor, .window = 128, .is_loaded = true, .framing = {16, 64}});
-    pass(30 * millisecond);
-    std::vector<Round> ends;
-    for (const Credit& credit : transport.take<Credit>(left)) ends.push_back(credit.end());
-    return ends;
-  };
-  ends_told(2, 0);
-  EXPECT_THAT(ends_told(3, 6), IsEmpty());
-  EXPECT_THAT(ends_told(4, 15), IsEmpty());
-  EXPECT_EQ(ends_told(5, 17), std::vector<Round>{145});
-  EXPECT_EQ(ends_told(6, 32), std::vector<Round>{160});
-  EXPECT_THAT(ends_told(7, 40), IsEmpty());
-  pass(1100 * millisecond);
-  EXPECT_THAT(transport.take<Credit>(left), SizeIs(1));
-}
-
 Credit convoy_credit(std::uint64_t serial, Round floor) {
   return {.serial = serial, .floor = floor, .window = 64, .is_loaded = true, .framing = {16, 500, true}};
 }

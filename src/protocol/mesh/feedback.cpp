@@ -9,14 +9,10 @@ constexpr std::uint64_t bytes_worth_an_ack = 64 << 10;
 
 bool differs_much(const Credit& told, const Credit& credit) {
   if (told.framing.is_convoy && credit.framing.is_convoy) return told.end() != credit.end();
-  if (told.serial == 0 || told.is_loaded != credit.is_loaded || told.framing != credit.framing) return true;
-  // Sources send whole strides, so a smaller step would wake every node below for nothing.
-  const Round stride = credit.framing.stride;
-  const Round scale = std::max<Round>(credit.window, (stride - 1) * credit_steps);
-  return floor_has_moved(told.floor, credit.floor, scale) ||
-         floor_has_moved(told.front(), credit.front(), scale) ||
-         (told.end() / stride != credit.end() / stride &&
-          floor_has_moved(told.end(), credit.end(), credit.window));
+  return told.serial == 0 || told.is_loaded != credit.is_loaded || told.framing != credit.framing ||
+         floor_has_moved(told.floor, credit.floor, credit.window) ||
+         floor_has_moved(told.front(), credit.front(), credit.window) ||
+         floor_has_moved(told.end(), credit.end(), credit.window);
 }
 
 }  // namespace
