@@ -40,6 +40,30 @@ and decoding a page of each series in each level, and a third is the kernel's co
 
 Two changes turn refusals into answers, and were not timed: a series with one sensor takes `avg_over_time` from the stored sums, and a graph reads a long series in parts.
 
+## Beside the targets
+
+These are from the same busy machine, so the ratios say more than the rates. `dashboards.py peer --seconds 3` ran each server in turn on four cores, six times for each row.
+
+| `--api` | caches | Grove, queries/s | VictoriaMetrics | ratio in each pair |
+| --- | --- | --- | --- | --- |
+| `promql` | on | 39,000 to 59,000 | 12,000 to 19,000 | 2.2 to 3.8 |
+| `promql` | off | 3,100 to 5,200 | 540 to 1,200 | 3.0 to 8.6 |
+| `plain-promql` | on | 43,000 to 128,000 | 14,000 to 42,000 | 2.8 to 4.3 |
+| `plain-promql` | off | 2,100 to 5,900 | 990 to 2,200 | 1.9 to 3.4 |
+
+That load asks the same finished times again and again, so with caches on it measures the cache of answers. A dashboard that ends at the present never hits that cache.
+
+`dashboards.py portfolio` does end at the present. It ran four times for 20 or 25 s, three of them with `promql` and one with `plain-promql`. Every query was answered.
+
+| kind | median, ms | p99 |
+| --- | --- | --- |
+| a site's minute, day or 13 months | 2 to 5 | 18 to 164 |
+| a table of a city's hour | 5 to 8 | 80 to 222 |
+| a ranking of all sites' month | 10 to 62 | 297, 545, 664 and 873 |
+
+**The ranking misses the target of 500 ms in three runs of four.** A run has only about 50 rankings, so its p99 is the slowest one. That is probably one that finds the store's cache empty, which alone takes
+300 ms. Through `/v1/results` the same run had 437 ms.
+
 ## What the comparison with Prometheus found
 
 The first 1,500 generated queries all agreed. Of the next 45,000, 29 differed, and each was a fault of Prometheus 2.42:
