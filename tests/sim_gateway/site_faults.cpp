@@ -92,6 +92,12 @@ std::vector<SiteFaults::Fault> SiteFaults::faults_of_campus() {
         cut({&path}, duration);
       }};
   if (scene_.is_plain) return faults;
+  // It only seems slow, and so much that three syncs have the host left out.
+  faults.emplace_back([this](GatewayMachine& machine, Micros duration) {
+    machine.log(fmt::format("has a slow disk for {} ms", duration / millisecond));
+    machine.disk.journal.sync_time = 4 * second;
+    later(duration, [&machine] { machine.disk.journal.sync_time = 0; });
+  });
   faults.insert(faults.begin() + 2, {std::bind_front(&SiteFaults::fill_disk, this),
                                      [this](GatewayMachine& machine, Micros duration) {
                                        for (GatewayMachine& each : machine.gateway.machines)
@@ -129,8 +135,11 @@ void SiteFaults::strike() {
       machine, is_long ? random_.between(30 * second, 90 * second)
                        : random_.between(1, random_.pick({20, 500, 500, 3000, 6000, 15'000})) * millisecond);
   if (const GatewayMachine& other = random_.among(gateway.machines);
-      !old_disks_.contains(other.name()) || random_.one_in(8))
-    (old_disks_[other.name()] = other.disk).journal.max_records = MemoryDisk().max_records;
+      !old_disks_.contains(other.name()) || random_.one_in(8)) {
+    MemoryDisk& old = (old_disks_[other.name()] = other.disk).journal;
+    old.max_records = MemoryDisk().max_records;
+    old.sync_time = 0;
+  }
 }
 
 void SiteFaults::strike_down(GatewayMachine& machine, Micros duration) {

@@ -9,11 +9,13 @@ namespace {
 
 constexpr Micros max_pause_of_intake = 10 * second;
 constexpr Micros max_time_to_heal = 60 * second;
+constexpr Micros time_to_leave_out = 15 * second;
 constexpr Micros step = 100 * millisecond;
 
 class JournalScenario : public Surroundings {
  public:
-  JournalScenario(std::uint64_t seed, bool verbose) : Surroundings(seed), verbose_(verbose) {
+  JournalScenario(std::uint64_t seed, bool verbose)
+      : Surroundings(seed), verbose_(verbose), has_slow_disks_(seed % 4 == 0) {
     sites_.emplace_back(*this, 0, random.pick({2, 3, 3, 4}));
     sites_.emplace_back(*this, 1, random.pick({1, 2}));
     for (Site& site : sites_) site.hosts.front().is_reserve = seed % 3 == 0;
@@ -24,6 +26,7 @@ class JournalScenario : public Surroundings {
     begin_round();
     heal();
     if (random.one_in(2)) ride_out_one_fault();
+    if (has_slow_disks_) ride_out_slow_disks();
     storm();
     heal();
     await_intake();
@@ -104,6 +107,7 @@ class JournalScenario : public Surroundings {
     victim.cut_power();
     if (!site.can_lose_disk_of(victim)) return;
     victim.disk.max_records = std::exchange(victim.disk, random.among(victim.old_disks)).max_records;
+    victim.disk.sync_time = 0;
     victim.disk.lose_unsynced(random);
     site.recovering = &victim;
     say(victim.name(), "has an old disk");
@@ -116,6 +120,7 @@ class JournalScenario : public Surroundings {
       if (one.is_leaving || one.is_stopping()) one.kill();
       one.disk.fail_after(std::numeric_limits<unsigned>::max());
       one.disk.max_records = MemoryDisk().max_records;
+      one.disk.sync_time = 0;
       one.start();
     }
   }
@@ -181,6 +186,46 @@ class JournalScenario : public Surroundings {
     victim.stop_in_order();
   }
 
+  // One slow disk is left out, but only through the collector. If all are slow, nothing changes.
+  void ride_out_slow_disks() {
+    Site& site = sites_.front();
+    await_intake();
+    await_wholeness();
+    pass(3 * second);  // A host that has just joined may yet have to change its term.
+    SiteHost& primary = *site.serving();
+    const journal::Roster roster = primary.journal()->copy().roster();
+    SiteHost& victim = *std::ranges::find(site.hosts, random.among(roster.members).host, &SiteHost::name);
+    const Micros sync_time = random.between(300, 2000) * millisecond;
+    const bool all_are_slow = random.one_in(4);
+    const bool is_cut_off = !all_are_slow && random.one_in(3);
+    for (SiteHost& one : site.hosts) {
+      one.is_uplink_cut = is_cut_off;
+      if (&one == &victim || all_are_slow) one.disk.sync_time = all_are_slow ? sync_time / 2 : sync_time;
+    }
+    say(all_are_slow ? "every host" : victim.name(), is_cut_off ? "is slow in an outage" : "is slow");
+    for (const Micros end = network.now() + time_to_leave_out; network.now() < end; pass(step)) {
+      if (all_are_slow && !primary.journal()->slow_hosts().empty()) throw Violation("one of equals is called slow");
+    }
+    // A reserve may lack a way to the senders, so it takes no slow host's place as the primary.
+    const bool needs_victim =
+        &victim == &primary && std::ranges::any_of(site.hosts, [&](const SiteHost& one) {
+          return one.is_reserve && roster.has(one.name());
+        });
+    for (int looks = 0; looks < 20; ++looks, pass(second)) {
+      say("all", "are looked at");
+      if (all_are_slow || is_cut_off || needs_victim) {
+        if (primary.journal()->copy().roster().revision != roster.revision)
+          throw Violation("a slow host that cannot be spared is left out");
+      } else if (site.serving() == nullptr || site.serving()->journal()->copy().roster().has(victim.name()) ||
+                 site.last_success < network.now() - 2 * round_period) {
+        throw Violation("a slow host still holds up the intake");
+      }
+    }
+    await_intake();
+    heal();
+    await_wholeness();
+  }
+
   static void leave(SiteHost& victim) {
     if (!victim.host.running()) return;
     victim.journal()->leave();
@@ -192,6 +237,8 @@ class JournalScenario : public Surroundings {
     SiteHost& victim =
         site.serving() != nullptr && random.one_in(3) ? *site.serving() : random.among(site.hosts);
     for (SiteHost& one : site.hosts) one.old_disks.push_back(one.disk);
+    if (has_slow_disks_ && random.one_in(4))
+      victim.disk.sync_time = random.pick({0, 300, 1500}) * millisecond;
     const auto cut_sites_power = [&] { std::ranges::for_each(site.hosts, &SiteHost::cut_power); };
     cause_one_of(
         victim,
@@ -240,6 +287,7 @@ class JournalScenario : public Surroundings {
   }
 
   const bool verbose_;
+  const bool has_slow_disks_;
   const bool has_restores_ = random.one_in(2);
   std::vector<std::uint64_t> storms_kinds_;
   bool is_sending_ = true;

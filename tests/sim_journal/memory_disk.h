@@ -31,9 +31,12 @@ class MemoryDisk final : public journal::JournalDisk {
   }
   journal::Record read(LogIndex index) override { return records_.at(index); }
   bool has_room() override { return records_.size() < max_records; }
+  TimeSpent syncs() override { return syncs_; }
+  void begin_trial() override { syncs_.add(sync_time); }
   void scrub() override { ++scrub_count; }
   void save(const journal::Promises& promises) override {
     change();
+    time_owed += sync_time;
     promises_ = promises;
   }
   void set_aside_from(LogIndex index) override { aside.insert(records_.lower_bound(index), records_.end()); }
@@ -48,6 +51,8 @@ class MemoryDisk final : public journal::JournalDisk {
   }
   bool sync() override {
     change();
+    syncs_.add(sync_time);
+    time_owed += sync_time;
     synced_index_ = records_.empty() ? 0 : records_.rbegin()->first;
     return true;
   }
@@ -59,6 +64,8 @@ class MemoryDisk final : public journal::JournalDisk {
   }
 
   std::size_t max_records = std::numeric_limits<std::size_t>::max();
+  Micros sync_time = 0;
+  Micros time_owed = 0;  // For syncs, which the thread that made them has yet to wait.
   unsigned scrub_count = 0;
   std::map<LogIndex, journal::Record> aside;
 
@@ -71,6 +78,7 @@ class MemoryDisk final : public journal::JournalDisk {
   journal::Position committed_;
   std::map<LogIndex, journal::Record> records_;
   LogIndex synced_index_ = 0;
+  TimeSpent syncs_;
   std::optional<unsigned> changes_left_;
 };
 

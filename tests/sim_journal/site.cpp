@@ -75,6 +75,8 @@ void SiteHost::unless_power_fails(const std::function<void()>& work) {
 }
 
 void SiteHost::take(const contract::Reading& reading, std::function<void()> on_success) {
+  if (around_.network.now() < syncs_until_)
+    return around_.network.at(syncs_until_, [this, reading, on_success] { take(reading, on_success); });
   if (!host.running() || !journal_->can_append() || stops_by_ != never) return;
   unless_power_fails([&] { gateway_->take(reading, std::move(on_success)); });
   host.wake();
@@ -105,6 +107,11 @@ Micros SiteHost::poll(Micros now) {
     if (journal_->may_stop() || now >= stops_by_) kill();
   });
   site_.note_recovery();
+  if (const Micros time = std::exchange(disk.time_owed, 0); time > 0 && host.up()) {
+    host.set_paused(true);
+    syncs_until_ = now + time;
+    around_.network.after(time, [this] { host.set_paused(false); });
+  }
   // A sync takes time, in which other hosts can get ahead.
   return due == now ? now + around_.random.between(0, 5 * millisecond) : due;
 }

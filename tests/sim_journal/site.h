@@ -76,6 +76,7 @@ class SiteHost final : public Machine {
   unsigned key_ = 0;
   std::map<ConnectionId, const SiteHost*> connections_;
   Micros chores_at_ = 0;
+  Micros syncs_until_ = 0;  // Readings wait for a slow disk.
   Micros stops_by_ = never;
   LogIndex most_synced_ = 0;  // On any of its disks.
 };

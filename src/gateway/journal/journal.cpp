@@ -38,6 +38,15 @@ std::vector<HostName> Journal::absent_hosts() const {
   return hosts;
 }
 
+std::vector<HostName> Journal::slow_hosts() const {
+  std::vector<HostName> hosts;
+  if (disk_check_.is_slow()) hosts.push_back(self_.name);
+  for (const auto& [host, other] : others_) {
+    if (other.status() && other.status()->stance.is_slow) hosts.push_back(host);
+  }
+  return hosts;
+}
+
 bool Journal::all_have_room() const {
   return has_room_ && std::ranges::all_of(others_, [&](const auto& entry) {
            const auto& [host, other] = entry;
@@ -220,6 +229,7 @@ Micros Journal::poll(Micros now) {
   ask_for_patch(now);
   choose_role();
   tell_others(now);
+  if (primary_) primary_->set_passing_over(can_do_without_slow_hosts());
   if (primary_) primary_->advance(now);
   ask_keeper(now);
   // What was sent leaves when the poll ends, so the next one syncs while the others do.
@@ -257,10 +267,20 @@ void Journal::ask_for_patch(Micros now) {
 
 void Journal::watch_disk(Micros now) {
   has_room_ = disk_.has_room();
+  if (disk_check_.is_slow() && !is_member() && now >= tries_disk_at_) {
+    tries_disk_at_ = now + trial_interval;
+    disk_.begin_trial();
+  }
+  disk_check_.review(disk_.syncs(), others_, now);
   const bool has_second_copy = is_standing_by() || (is_serving() && copy_.roster().members.size() > 1);
   if (now < scrub_at_ || !has_second_copy) return;
   scrub_at_ = now + scrub_interval;
   disk_.scrub();
+}
+
+// A slow host is better than none as the successor of one that must go.
+bool Journal::can_do_without_slow_hosts() const {
+  return !disk_check_.is_slow() && has_room_ && !is_leaving_ && intent_.tenure == Tenure::stays;
 }
 
 void Journal::choose_role() {
@@ -282,8 +302,11 @@ bool Journal::should_lead() const {
     if (stance.is_reserve != is_reserve_) return is_reserve_;
     const bool is_cut_off = keeper_.uplink() == Uplink::out;
     if (is_cut_off && stance.uplink == Uplink::works) return true;
-    if (stance.intent.lacks_sensors != intent_.lacks_sensors && !is_cut_off && stance.uplink != Uplink::out)
-      return intent_.lacks_sensors;
+    const bool have_uplinks = !is_cut_off && stance.uplink != Uplink::out;
+    if (stance.intent.lacks_sensors != intent_.lacks_sensors && have_uplinks) return intent_.lacks_sensors;
+    // Only the primary can have a slow member dropped.
+    const bool both_stay = stance.intent.tenure == Tenure::stays && intent_.tenure == Tenure::stays;
+    if (stance.is_slow != disk_check_.is_slow() && have_uplinks && both_stay) return !stance.is_slow;
     // Of two primaries, the one with the later term invites the other.
     return !choice_ && (stance.is_primary ||
                         std::pair(stance.uplink == Uplink::out, host) < std::pair(is_cut_off, self_.name));
@@ -327,6 +350,7 @@ void Journal::tell_others(Micros now) {
                         .is_leaving = is_leaving_,
                         .is_reserve = is_reserve_,
                         .has_room = has_room_,
+                        .is_slow = disk_check_.is_slow(),
                         .uplink = keeper_.uplink(),
                         .intent = intent_,
                         .was_overruled = was_overruled_},
@@ -334,7 +358,8 @@ void Journal::tell_others(Micros now) {
              .last = copy_.last(),
              .committed = copy_.committed(),
              .question = standing_.question(),
-             .journal = id_};
+             .journal = id_,
+             .syncs = disk_check_.syncs()};
   sign_over_.describe(own.stance);
   for (auto& [host, other] : others_) other.tell(own, now);
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "gateway/journal/disk_check.h"
 #include "gateway/journal/follower.h"
 #include "gateway/journal/keeper_contact.h"
 #include "gateway/journal/roster_choice.h"
@@ -53,6 +54,9 @@ class Journal final : public Machine {
   // It rises whenever another host may have changed this copy.
   std::uint64_t followings() const { return followings_; }
   std::vector<HostName> absent_hosts() const;
+  // Those in reach whose disks are far slower than another's. This one may be among them.
+  std::vector<HostName> slow_hosts() const;
+  TimeSpent syncs() const { return disk_.syncs(); }
   // On the disks of this host and of the other members.
   bool all_have_room() const;
   // Of the hosts in reach that could take the readings.
@@ -115,6 +119,7 @@ class Journal final : public Machine {
   void ask_for_patch(Micros now);
   void watch_disk(Micros now);
   void review_standing(Micros now);
+  bool can_do_without_slow_hosts() const;
   void choose_role();
   bool should_lead() const;
   bool is_outbid() const;
@@ -145,6 +150,8 @@ class Journal final : public Machine {
   std::uint64_t followings_ = 0;
   HostName followed_;
   bool has_room_ = false;
+  DiskCheck disk_check_;
+  Micros tries_disk_at_ = 0;
   Micros scrub_at_ = 0;
   Micros asks_for_patch_at_ = 0;
 

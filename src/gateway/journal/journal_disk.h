@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/delays.h"
 #include "gateway/journal/outline.h"
 
 namespace grove::journal {
@@ -49,6 +50,10 @@ class JournalDisk {
   virtual bool has_room() = 0;
   // Reads the next part of the old records, so that damage shows while there is a second copy.
   virtual void scrub() = 0;
+  // Of records, and of trials.
+  virtual TimeSpent syncs() { return {}; }
+  // Begins a sync that nothing waits for, unless the last is still under way.
+  virtual void begin_trial() {}
   virtual bool has_set_aside() { return false; }
   // Some of the sound records that follow this one among those last set aside. None unless it is there
   // itself.

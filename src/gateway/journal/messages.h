@@ -24,6 +24,7 @@ struct Stance {
   bool is_leaving = false;
   bool is_reserve = false;
   bool has_room = false;
+  bool is_slow = false;  // Its disk is far slower than another host's.
   Uplink uplink = Uplink::unsure;
   Intent intent;
   bool was_overruled = false;       // It had committed records that the primary lacks.
@@ -35,7 +36,8 @@ struct Stance {
   bool would_be_member() const { return has_room && !is_leaving; }
   bool operator==(const Stance&) const = default;
   GROVE_FIELDS(history, promised, knows_roster, is_current, is_primary, is_following, is_leaving, is_reserve,
-               has_room, uplink, intent, was_overruled, signing, signature, accepts_journal, goes_on_alone)
+               has_room, is_slow, uplink, intent, was_overruled, signing, signature, accepts_journal,
+               goes_on_alone)
 };
 
 // The first message on a connection, and its sign of life.
@@ -47,8 +49,9 @@ struct Status {
   std::uint64_t question = 0;  // It rises with each new connection of the sender's.
   std::uint64_t answers = 0;   // The receiver's last question.
   JournalId journal = 0;
+  std::optional<Delays> syncs;
 
-  GROVE_FIELDS(stance, roster, last, committed, question, answers, journal)
+  GROVE_FIELDS(stance, roster, last, committed, question, answers, journal, syncs)
 };
 
 struct Invite {

@@ -28,7 +28,8 @@ bool Primary::has_room() const {
     const auto& [host, other] = entry;
     if (!other.status()) return false;
     if (waits_for(host)) return !other.status()->stance.has_room;
-    return has_one_copy && lead_bytes_ < 0 && is_far_behind(host) && other.status()->stance.would_be_member();
+    return has_one_copy && lead_bytes_ < 0 && is_far_behind(host) &&
+           other.status()->stance.would_be_member() && !passes_over(other);
   };
   return uncommitted_.has_room() && std::ranges::none_of(others_, holds_up);
 }
@@ -126,7 +127,8 @@ void Primary::commit() {
 // A current member with a full disk has its reserve. Another host hears only what it may forget.
 bool Primary::can_take_more(const OtherHost& other, const Feed& feed) const {
   return feed.next <= copy_.last().index && feed.unanswered.has_room() &&
-         (other.status()->stance.has_room || other.status()->stance.is_current);
+         (other.status()->stance.has_room || other.status()->stance.is_current) &&
+         (!passes_over(other) || copy_.roster().has(other.peer().name));
 }
 
 void Primary::send_next(OtherHost& other, Feed& feed, Micros now) {

@@ -26,6 +26,13 @@ class Primary {
   // It follows, and lacks more.
   bool is_far_behind(const HostName& host) const;
 
+  // Its disk is slow, and this primary can do without it. Once it is no member, it gets no records, since it
+  // passes its senders' writes on only between its syncs.
+  bool passes_over(const OtherHost& other) const {
+    return is_passing_over_ && other.status() && other.status()->stance.is_slow;
+  }
+
+  void set_passing_over(bool is_so) { is_passing_over_ = is_so; }
   Position append(Bytes content);
   void hear(const HostName& host, const Follow& follow, Micros now);
   void hear(const HostName& host, const Synced& synced);
@@ -58,6 +65,7 @@ class Primary {
   // What an only member may write while a spare is far behind: half of what that has taken, so it catches up.
   std::int64_t lead_bytes_ = 0;
   bool is_spent_ = false;
+  bool is_passing_over_ = false;
 };
 
 }  // namespace grove::journal

@@ -23,7 +23,9 @@ std::vector<HostName> RosterChoice::wanted(const Roster& roster, const Primary& 
   std::erase_if(absent_since_, [&](const auto& entry) { return !roster.has(entry.first); });
   const HostName* spare = nullptr;
   for (const auto& [host, other] : others) {
-    if (!primary.is_followed_by(host) || !other.status()->stance.would_be_member()) continue;
+    if (!primary.is_followed_by(host) || !other.status()->stance.would_be_member() ||
+        primary.passes_over(other))
+      continue;
     if (other.status()->stance.is_current) {
       absent_since_.clear();
       return with({self_}, host);
@@ -32,7 +34,8 @@ std::vector<HostName> RosterChoice::wanted(const Roster& roster, const Primary& 
   }
   bool awaits_member = false;
   for (const Roster::Member& member : roster.members) {
-    if (member.host == self_) continue;
+    const auto other = others.find(member.host);
+    if (member.host == self_ || (other != others.end() && primary.passes_over(other->second))) continue;
     const Micros patience = is_joining(member.host, primary, others) ? max_time_to_join : max_absence;
     awaits_member |= now - absent_since_.try_emplace(member.host, now).first->second < patience;
   }

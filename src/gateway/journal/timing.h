@@ -25,6 +25,10 @@ inline constexpr Micros max_time_to_sign_over = 3 * second;
 inline constexpr Micros spare_memory = 60 * second;
 // After a patch that mended nothing. It may be large, and slow to try.
 inline constexpr Micros patch_interval = 3 * second;
+// A host whose syncs take no longer keeps its place however quick the other is, since it is the second copy.
+inline constexpr Micros harmless_sync = 200 * millisecond;
+// A slow host that takes no records syncs this often, to find out when it is well.
+inline constexpr Micros trial_interval = 500 * millisecond;
 inline constexpr Micros scrub_interval = 60 * second;
 inline constexpr Micros urgent_request_interval = 500 * millisecond;
 inline constexpr Micros calm_request_interval = 10 * second;

@@ -264,8 +264,21 @@ bool JournalFiles::sync() {
   for (auto next = unwritten_.begin(); next != unwritten_.end(); next = unwritten_.erase(next)) {
     if (!write(next->first, next->second)) return false;
   }
-  if (tail_) tail_->sync();
+  if (tail_) syncs_.add(storage::time_of([&] { tail_->sync(); }));
   return true;
+}
+
+TimeSpent JournalFiles::syncs() {
+  if (trial_.valid() && trial_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
+    syncs_.add(trial_.get());
+  return syncs_;
+}
+
+// The mark is written again, since the sync of a clean file says nothing of the disk.
+void JournalFiles::begin_trial() {
+  if (trial_.valid()) return;
+  mark_.write_at(0, mark_.read_all());
+  trial_ = std::async(std::launch::async, [this] { return storage::time_of([&] { mark_.sync(); }); });
 }
 
 void JournalFiles::mark_committed(const Position& position) try {

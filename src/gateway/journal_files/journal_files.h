@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <future>
 #include <map>
 #include <set>
 
@@ -25,6 +26,8 @@ class JournalFiles final : public JournalDisk {
   Record read(LogIndex index) override;
   bool has_room() override;
   void scrub() override;
+  TimeSpent syncs() override;
+  void begin_trial() override;
   bool has_set_aside() override;
   std::vector<Record> set_aside_after(const Position& position) override;
   void for_each_set_aside(const Position& after, const Visitor& visit) override;
@@ -69,6 +72,8 @@ class JournalFiles final : public JournalDisk {
   std::optional<RecordFile> tail_;
   std::map<LogIndex, Record> unwritten_;  // For want of room. They follow the tail.
   std::optional<RecordFile> last_read_;
+  TimeSpent syncs_;
+  std::future<Micros> trial_;  // It uses mark_.
 };
 
 }  // namespace grove::journal

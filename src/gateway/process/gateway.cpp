@@ -501,7 +501,9 @@ std::string Gateway::metrics() {
   if (modbus_) inputs.dead_modbus_devices = modbus_->dead_devices();
   if (bacnet_) inputs.dead_bacnet_devices = bacnet_->dead_devices();
   const std::string name = fmt::format("{}", fmt::join(settings_.choice.segments, ","));
-  return intake_.with_host([&](Host& host) { return format_metrics(name, host, inputs, Intake::now()); });
+  const TimeSpent syncs = journal_ ? journal_->syncs() : TimeSpent();
+  return intake_.with_host(
+      [&](Host& host) { return format_metrics(name, host, inputs, syncs, Intake::now()); });
 }
 
 void Gateway::report_troubles() {

@@ -60,6 +60,12 @@ void JournalThread::wake() {
   if (!is_woken_.exchange(true)) loop_.post([this] { network_.wake(); });
 }
 
+std::vector<Trouble> JournalThread::troubles() const {
+  std::vector<Trouble> all = guard_.troubles();
+  if (std::optional<Trouble> slow = slow_hosts_.trouble()) all.push_back(std::move(*slow));
+  return all;
+}
+
 void JournalThread::reconfigure(NetworkSettings of_a_segment, std::shared_ptr<const Campus> campus) {
   loop_.post([this, settings = std::move(of_a_segment), campus = std::move(campus)] {
     try {
@@ -76,6 +82,8 @@ Micros JournalThread::poll(Micros now) {
   guard_.review(scribe_.own_journal());
   const Micros wake = scribe_.work(now);
   guard_.review(scribe_.own_journal());
+  if (const journal::Journal* const own = scribe_.own_journal())
+    slow_hosts_.review(*own, folder_.record(), address_);
   seek_missing_member(now);
   return exchange() ? now : wake;
 }

@@ -10,6 +10,7 @@
 #include "gateway/inputs/line_writer.h"
 #include "gateway/process/gateway.h"
 #include "gateway/process/segment_guard.h"
+#include "gateway/process/slow_hosts.h"
 
 namespace grove::gateway {
 
@@ -28,7 +29,8 @@ class JournalThread final : private Machine {
   // These are for any thread. The journal ends after a failure.
   void start(std::function<void(std::exception_ptr)> on_failure);
   void wake();
-  std::vector<Trouble> troubles() const { return guard_.troubles(); }
+  std::vector<Trouble> troubles() const;
+  TimeSpent syncs() const { return slow_hosts_.syncs(); }
   void reconfigure(NetworkSettings of_a_segment, std::shared_ptr<const Campus> campus);
 
  private:
@@ -50,6 +52,7 @@ class JournalThread final : private Machine {
   HostNetwork network_;
   const std::string address_;
   SegmentGuard guard_;
+  SlowHosts slow_hosts_;
   Scribe scribe_;
   Envoy envoy_;
   std::atomic<bool> is_woken_ = false;

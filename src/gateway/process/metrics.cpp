@@ -51,7 +51,8 @@ std::size_t capacity_of(const Admission& admission) {
 
 }  // namespace
 
-std::string format_metrics(const std::string& name, Host& host, const InputHealth& inputs, Instant now) {
+std::string format_metrics(const std::string& name, Host& host, const InputHealth& inputs, TimeSpent syncs,
+                           Instant now) {
   Admission& admission = host.admission();
   PrometheusText text;
   const auto add = [&](const std::string& metric, std::uint64_t value, std::string_view help) {
@@ -85,6 +86,9 @@ std::string format_metrics(const std::string& name, Host& host, const InputHealt
   add("max_spooled_readings", capacity_of(admission), "At this many, senders are turned away.");
   add("undelivered_total", host.undelivered_count, "Acknowledged readings that went to undelivered.csv.");
   add("copies", host.role().copies(), "The machines that have each acknowledged reading.");
+  add("syncs_total", syncs.count, "Syncs of this host's journal.");
+  text.metric("grove_gateway_sync_seconds_total", "The time that they took.");
+  text.sample(static_cast<double>(syncs.total) / second, {{"segment", name}});
   add("broker_connected", inputs.broker_connected, "1 while subscribed at every MQTT broker.");
   add("dead_modbus_devices", inputs.dead_modbus_devices, "Modbus devices that do not answer.");
   add("dead_bacnet_devices", inputs.dead_bacnet_devices, "BACnet devices that do not answer.");

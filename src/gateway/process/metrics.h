@@ -16,7 +16,8 @@ struct InputHealth {
 };
 
 // In Prometheus's text format. What is not counted by segment has `name` for that label.
-std::string format_metrics(const std::string& name, Host& host, const InputHealth& inputs, Instant now);
+std::string format_metrics(const std::string& name, Host& host, const InputHealth& inputs, TimeSpent syncs,
+                           Instant now);
 
 // One line on the verdicts since `before` and on what waits, or nothing if there is nothing to tell.
 std::string format_summary(const Admission& admission, const VerdictCounts& before);
