@@ -877,6 +877,17 @@ components:
       properties:
         ready: {type: boolean, description: This replica leads and its plan reaches every relay.}
         problems: {type: array, items: {type: string}, description: A sentence for each thing that is wrong.}
+        slow_parts:
+          type: array
+          description: Replicas and relays that are far slower than their peers.
+          items:
+            type: object
+            required: [kind, name, cause, passed_over]
+            properties:
+              kind: {type: string, description: Such as replica or relay.}
+              name: {type: string}
+              cause: {type: string, description: "Such as disk, processor or network."}
+              passed_over: {type: boolean}
         binding_leases:
           type: array
           description: The leases that gateways hold.
@@ -938,6 +949,7 @@ components:
                 properties:
                   number: {type: integer}
                   connected: {type: boolean}
+                  lag_s: {type: number, description: How far it is behind the leader.}
                   release: {type: string, description: As last heard.}
                   url: {type: string, description: Of another replica that this one has heard from.}
         campus:

@@ -204,7 +204,8 @@ class JournalScenario : public Surroundings {
     }
     say(all_are_slow ? "every host" : victim.name(), is_cut_off ? "is slow in an outage" : "is slow");
     for (const Micros end = network.now() + time_to_leave_out; network.now() < end; pass(step)) {
-      if (all_are_slow && !primary.journal()->slow_hosts().empty()) throw Violation("one of equals is called slow");
+      if (all_are_slow && !primary.journal()->slow_hosts().empty())
+        throw Violation("one of equals is called slow");
     }
     // A reserve may lack a way to the senders, so it takes no slow host's place as the primary.
     const bool needs_victim =
