@@ -26,6 +26,11 @@ constexpr Micros gone_time = 4 * idle_probe_gap;
 constexpr Micros busy_part = 20;
 constexpr Micros excuse_time = 5 * second;
 
+// A lost packet costs it little more than a whole one does.
+bool is_thin(const MeshLink& link) {
+  return packets_per_wait * Pacer(link.neighbour.mbps).packet_time() > check_gap;
+}
+
 // The lower of two middle values, or the higher.
 template <class Value, class Key = std::identity>
 Value middle(std::vector<Value> values, bool is_higher, Key key = {}) {
@@ -44,7 +49,7 @@ Micros SelfCheck::usual_wait(const MeshLink& link) {
 void SelfCheck::on_bytes(MeshLink& link, Micros now) {
   link.heard_at = now;
   const Micros delay = link.channel->answer_delay(now);
-  const bool is_late = delay > harmless_stall && delay > harmless_stall + usual_wait(link);
+  const bool is_late = delay > harmless_stall && delay > harmless_stall + usual_wait(link) && !is_thin(link);
   if (is_late || transport_.lag() > harmless_stall / 2) note_sign(link, now);
   if (is_running()) end_wait(link, now);
 }
@@ -109,7 +114,8 @@ void SelfCheck::end_wait(const MeshLink& link, Micros now) {
 
 // The wait goes on through the end of a connection, which is often where lost packets lead.
 void SelfCheck::ask(MeshLink& link, Witness& witness, Micros now) {
-  if (now < witness.ask_at) return;
+  // On a thin link checks delay readings, and only the witness's own figures are worth that.
+  if (now < witness.ask_at || (is_thin(link) && !is_suspect() && !complaint_)) return;
   if (witness.waits_since == never) {
     witness.waits_since = now;
     witness.stalled_before = stalled(now);
@@ -161,8 +167,7 @@ bool SelfCheck::end_second(Micros now) {
     const MeshLink& link = links_[id];
     note_wait(link, witness, now);
     const Micros wait = std::exchange(witness.longest_wait, 0);
-    witness.votes = now - link.heard_at < word_memory &&
-                    packets_per_wait * Pacer(link.neighbour.mbps).packet_time() <= check_gap;
+    witness.votes = now - link.heard_at < word_memory && !is_thin(link);
     if (!witness.votes) continue;
     witness.waits.add(wait);
     waits.push_back(wait);
@@ -205,11 +210,11 @@ void SelfCheck::judge(Micros now) {
   const std::optional<Delays> their_stalls = witnesses_delays(&CheckAnswer::stalls, now);
   // A witness with no other link cannot tell that the network is well elsewhere. One that stalls answers
   // late.
-  std::optional<Delays> their_waits =
-      their_stalls ? witnesses_delays(&CheckAnswer::waits, now) : std::nullopt;
-  if (their_waits)
-    their_waits = {std::max(their_waits->low, their_stalls->low),
-                   std::max(their_waits->high, their_stalls->high)};
+  std::optional<Delays> their_waits = witnesses_delays(&CheckAnswer::waits, now);
+  if (their_waits) {
+    const Delays stalls = their_stalls.value_or(Delays());
+    *their_waits = {std::max(their_waits->low, stalls.low), std::max(their_waits->high, stalls.high)};
+  }
   const auto ails = [&](Ailment ailment, const std::optional<Delays>& own,
                         const std::optional<Delays>& theirs) {
     const Micros harmless = ailment == Ailment::processor ? harmless_stall : harmless_wait;
