@@ -11,14 +11,24 @@
 namespace grove {
 
 // What the answers that are being made share. Long and short ones have their own memory, so that neither kind
-// waits for the other.
+// waits for the other. So have long ones of three sizes: a city's table, a ranking of all sites, and an
+// export.
 struct WorkingRoom {
   static constexpr std::size_t max_bytes = std::size_t{128} << 20;
   // Fewer than the server's queries.
   static constexpr std::size_t max_long_answers = 128;
 
+  Quota& bytes_for(std::size_t bytes, bool is_long) {
+    if (!is_long) return short_bytes;
+    return bytes <= max_bytes / 40   ? small_long_bytes
+           : bytes <= max_bytes / 10 ? middling_long_bytes
+                                     : long_bytes;
+  }
+
   Quota long_answers{max_long_answers};
   Quota long_bytes{max_bytes};
+  Quota middling_long_bytes{max_bytes / 2};
+  Quota small_long_bytes{max_bytes / 2};
   Quota short_bytes{max_bytes};
   Quota spare_bytes{2 * max_bytes};  // For larger tables, which are only quicker. Nobody waits for it.
 };

@@ -104,7 +104,7 @@ bool Reading::try_bytes(std::size_t bytes, bool is_long) {
   bytes_ = std::min(bytes, WorkingRoom::max_bytes);
   if (is_long && !long_answer_.try_take_for(token_, 1))
     throw HttpError(503, "too many queries are in progress; try again");
-  room_.emplace(is_long ? backend_.room.long_bytes : backend_.room.short_bytes);
+  room_.emplace(backend_.room.bytes_for(bytes_, is_long));
   return bytes_ <= max_uncounted_bytes || room_->try_take(bytes_);
 }
 
