@@ -61,6 +61,7 @@ void BlockExchange::take(const std::stop_token& stop) {
   taking_stop_ = stop;
   const PeerStanding peers = standing();
   taker_.set_givers_in_reach(peers.connected.size());
+  if (peers.peer_count != 0) taker_.set_peer_count(peers.peer_count);
   taker_.set_expiry(peers.hours_expiry, EventLoop::unix_time());
   for (const store::PeerId giver : peers.connected) {
     const bool mends = is_whole();

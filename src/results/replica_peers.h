@@ -17,6 +17,7 @@ struct PeerLine {
 // Where a replica stands among the others at the moment.
 struct PeerStanding {
   std::vector<std::uint32_t> connected;  // The one that is best asked comes first.
+  std::size_t peer_count = 0;            // Of those that vote, which may change while the replica runs.
   bool has_leader = false;
   bool is_in_step = false;  // Its log has proved to be the leader's.
   Micros hours_expiry = 0;  // The others may have dropped all results from before this time.

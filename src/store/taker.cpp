@@ -80,7 +80,7 @@ bool Taker::catch_up(PeerId giver, LogIndex index, bool has_leader) {
                          for (const BlockInfo& block : fetch(giver, lacking)) {
                            std::set<PeerId>& givers = damaged_at_[block.name()];
                            givers.insert(giver);
-                           if (givers.size() == peer_count_) lost.push_back(block);
+                           if (givers.size() >= peer_count_) lost.push_back(block);
                          }
                          if (!store_.install(manifest, lost)) return false;
                          damaged_at_.clear();

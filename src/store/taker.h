@@ -32,6 +32,7 @@ class Taker {
     unix_now_ = unix_now;
   }
   void set_givers_in_reach(std::size_t count) { givers_in_reach_ = count; }
+  void set_peer_count(std::size_t count) { peer_count_ = count; }
 
   // Makes the store hold the log at least up to `index`. False if this giver cannot do that now.
   bool catch_up(PeerId giver, LogIndex index, bool has_leader);
@@ -55,7 +56,7 @@ class Taker {
 
   Store& store_;
   Line& line_;
-  const std::size_t peer_count_;
+  std::size_t peer_count_;
   std::uint64_t next_number_;
   Micros patience_ = second;
   std::map<std::string, std::set<PeerId>> damaged_at_;  // By block's name.

@@ -59,8 +59,11 @@ void Cluster::Replica::restore(LogIndex index, ByteView checkpoint) {
   ++restores;
 }
 
-Cluster::Cluster(std::uint32_t count, std::uint64_t seed) : random_(seed) {
-  for (ReplicaId id = 1; id <= count; ++id) replicas_.emplace_back(*this, id);
+Cluster::Cluster(std::uint32_t count, std::uint64_t seed, std::uint32_t spare_count) : random_(seed) {
+  for (ReplicaId id = 1; id <= count + spare_count; ++id) {
+    replicas_.emplace_back(*this, id).installed_count = id <= count ? count : count + spare_count;
+    if (id > count) replicas_.back().disk = {};
+  }
   for (ReplicaId id = 1; id <= count; ++id) start(id);
 }
 
@@ -90,7 +93,7 @@ void Cluster::start(ReplicaId id, LogIndex newest_restorable) {
   replica.poll_at = 0;
   replica.consensus.emplace(
       ConsensusSettings{
-          .id = id, .replica_count = size(), .seed = random_(), .checkpoints = {.interval_bytes = 20'000}},
+          .id = id, .replica_count = replica.installed_count, .seed = random_(), .checkpoints = {.interval_bytes = 20'000}},
       replica, replica.disk);
   replica.consensus->start(replica, newest_restorable);
 }
@@ -104,6 +107,14 @@ void Cluster::crash(ReplicaId id, bool connections_close) {
   std::erase_if(ends_, [&](const auto& end) { return end.second.owner == id; });
 }
 
+void Cluster::break_link(ReplicaId at, ReplicaId peer) {
+  for (auto& [connection, end] : ends_) {
+    if (end.owner != at || end.peer != peer) continue;
+    end.inbox.clear();
+    post(connection, EventKind::closed);
+  }
+}
+
 void Cluster::isolate(ReplicaId id) {
   for (const Replica& other : replicas_) {
     cut(id, other.id);
@@ -115,6 +126,32 @@ void Cluster::begin_read(ReplicaId id) {
   Replica& replica = (*this)[id];
   replica.open_reads[replica.consensus->begin_read()] = committed_.size();
   replica.poll_at = 0;
+}
+
+void Cluster::install(ReplicaId id, std::uint32_t replica_count) {
+  Replica& replica = (*this)[id];
+  replica.installed_count = replica_count;
+  if (replica.consensus) replica.consensus->set_replica_count(replica_count, now_);
+}
+
+void Cluster::restore(const MemoryStorage& backup, std::uint32_t count) {
+  restored_history_ = std::max(restored_history_ + 1, HistoryId{1'800'000'000});
+  for (Replica& replica : replicas_) {
+    crash(replica.id);
+    if (replica.id > count) continue;
+    replica.installed_count = count;
+    replica.disk = backup;
+    replica.disk.set_full(false);
+    replica.disk.save_term(first_term_of(restored_history_) + 1);
+    replica.disk.save_membership(backup.membership().for_restore());
+  }
+  // What the backup has past its own commits counts from now on, and the rest is lost.
+  std::erase_if(committed_, [&](const auto& entry) {
+    if (entry.first <= backup.base().index) return false;
+    const std::vector<StoredEntry> kept = (*this)[1].disk.read(entry.first, 1);
+    return kept.empty() || kept.front().content->empty() ||
+           ByteReader(*kept.front().content).number() != entry.second;
+  });
 }
 
 void Cluster::post(ConnectionId to, EventKind kind, ByteView bytes, Micros wait) {
@@ -144,9 +181,21 @@ void Cluster::deliver(ConnectionId connection) {
   }
 }
 
+// A replica that comes back from before a restore stops, and asks the operator for an empty disk.
+void Cluster::deliver_or_empty(ConnectionId connection) try {
+  deliver(connection);
+} catch (const LogsDiverge&) {
+  Replica& replica = (*this)[ends_.at(connection).owner];
+  if (history_of(replica.disk.last().term) >= restored_history_) throw;
+  crash(replica.id);
+  replica.disk = {};
+  start(replica.id);
+}
+
 void Cluster::copy_from_peers(Replica& replica) {
   const auto giver = std::ranges::find_if(replicas_, [&](const Replica& peer) {
     return peer.consensus && !peer.consensus->recovering() && !peer.paused &&
+           peer.consensus->membership().has(peer.id) &&
            peer.disk.flushed >= replica.restored_at && !cuts_.contains({peer.id, replica.id}) &&
            !cuts_.contains({replica.id, peer.id});
   });
@@ -189,7 +238,7 @@ void Cluster::run(Micros duration) {
   for (const Micros end = now_ + duration; now_ < end; now_ += millisecond) {
     const auto open = std::views::keys(ends_);
     const std::vector<ConnectionId> connections(open.begin(), open.end());
-    for (const ConnectionId connection : connections) deliver(connection);
+    for (const ConnectionId connection : connections) deliver_or_empty(connection);
     for (Replica& replica : replicas_) {
       if (replica.consensus && !replica.paused && replica.sync_time_left() == 0) step(replica);
     }

@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "base/history_id.h"
 #include "protocol/consensus/consensus.h"
 #include "support/memory_storage.h"
 
@@ -29,6 +30,7 @@ class Cluster {
 
     Cluster& cluster;
     ReplicaId id;
+    std::uint32_t installed_count = 0;  // Of replicas, in its settings.
     MemoryStorage disk = MemoryStorage::bootstrapped();
     std::optional<Consensus> consensus;
     bool paused = false;
@@ -45,7 +47,8 @@ class Cluster {
     Micros syncs_until = 0;
   };
 
-  explicit Cluster(std::uint32_t count, std::uint64_t seed = 1);
+  // The spare replicas follow the others. They have empty disks, and are not started.
+  explicit Cluster(std::uint32_t count, std::uint64_t seed = 1, std::uint32_t spare_count = 0);
 
   Replica& operator[](ReplicaId id) { return replicas_.at(id - 1); }
   std::uint32_t size() const { return replicas_.size(); }
@@ -59,9 +62,14 @@ class Cluster {
   // A power loss, which the peers notice only if `connections_close`.
   void crash(ReplicaId id, bool connections_close = true);
   void cut(ReplicaId from, ReplicaId to) { cuts_.insert({from, to}); }
+  // Replica `at` sees its connection to the peer end, and loses what was on its way.
+  void break_link(ReplicaId at, ReplicaId peer);
   void isolate(ReplicaId id);
   void heal() { cuts_.clear(); }
   void begin_read(ReplicaId id);
+  void install(ReplicaId id, std::uint32_t replica_count);
+  // Stops all, and gives the replicas up to `count` this backup in a new history.
+  void restore(const MemoryStorage& backup, std::uint32_t count);
 
   // Each step, every leader with room proposes an entry of this size. 0 stops the load.
   void set_load(std::size_t entry_bytes) { entry_bytes_ = entry_bytes; }
@@ -90,6 +98,7 @@ class Cluster {
   void deliver(ConnectionId connection);
   void copy_from_peers(Replica& replica);
   void step(Replica& replica);
+  void deliver_or_empty(ConnectionId connection);
 
   std::mt19937_64 random_;
   Micros now_ = second;
@@ -101,6 +110,7 @@ class Cluster {
   std::uint64_t proposals_ = 0;
   std::vector<std::pair<LogIndex, std::uint64_t>> committed_;
   std::map<Term, ReplicaId> leaders_;
+  HistoryId restored_history_ = 0;
 };
 
 }  // namespace grove::testing

@@ -1,89 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "consensus/cluster.h"
+#include "consensus/saboteur.h"
 
 namespace grove::testing {
 namespace {
-
-// Faults in any order. A disk is swapped only while the log could survive the loss of that one disk.
-class Saboteur {
- public:
-  Saboteur(Cluster& cluster, std::uint64_t seed) : cluster_(cluster), random_(seed) {}
-
-  void strike() {
-    const ReplicaId id = 1 + random_() % cluster_.size();
-    if (id == gone_) return;
-    Cluster::Replica& replica = cluster_[id];
-    if (!replica.consensus) return cluster_.start(id);
-    switch (random_() % 12) {
-      case 0:
-        return cluster_.crash(id, random_() % 2 == 0);
-      case 1:
-        replica.paused = true;
-        return;
-      case 2:
-        return cluster_.cut(id, 1 + random_() % cluster_.size());
-      case 3:
-        return cluster_.isolate(id);
-      case 4:
-        return replica.disk.set_full(true);
-      case 5:
-        old_disks_[id] = replica.disk;
-        return;
-      case 6:
-        return swap_disk(id);
-      case 7:
-        return replica.consensus->drop_before(random_() % (replica.consensus->applied_index() + 1));
-      case 8:
-        return cluster_.begin_read(id);
-      default:
-        return mend_all();
-    }
-  }
-
-  void destroy_one() {
-    gone_ = 1 + random_() % cluster_.size();
-    cluster_.crash(gone_, random_() % 2 == 0);
-  }
-
-  std::vector<ReplicaId> remaining() const {
-    std::vector<ReplicaId> ids;
-    for (ReplicaId id = 1; id <= cluster_.size(); ++id) {
-      if (id != gone_) ids.push_back(id);
-    }
-    return ids;
-  }
-
-  void mend_all() {
-    cluster_.heal();
-    for (const ReplicaId id : remaining()) {
-      cluster_[id].paused = false;
-      cluster_[id].disk.set_full(false);
-      if (!cluster_[id].consensus) cluster_.start(id);
-      cluster_.begin_read(id);
-    }
-  }
-
- private:
-  void swap_disk(ReplicaId id) {
-    if (swapped_ != 0 && swapped_ != id &&
-        (cluster_[swapped_].applied_count <= committed_at_swap_ || !cluster_[swapped_].is_whole()))
-      return;
-    cluster_.crash(id, random_() % 2 == 0);
-    cluster_[id].disk = random_() % 3 == 0 ? MemoryStorage() : old_disks_[id];
-    cluster_[id].applied_count = 0;
-    swapped_ = id;
-    committed_at_swap_ = cluster_.committed_count();
-    if (random_() % 2 == 0) cluster_.start(id);
-  }
-
-  Cluster& cluster_;
-  std::mt19937_64 random_;
-  std::map<ReplicaId, MemoryStorage> old_disks_;
-  ReplicaId gone_ = 0;
-  ReplicaId swapped_ = 0;
-  std::size_t committed_at_swap_ = 0;
-};
 
 struct Trial {
   std::uint32_t replica_count;
@@ -91,15 +11,7 @@ struct Trial {
   Micros copy_time = 0;
 };
 
-// All that an operator may be asked for: to accept the others' logs for a replica that is empty.
-void override_empty_replicas(Cluster& cluster, const std::vector<ReplicaId>& ids) {
-  for (const ReplicaId id : ids) {
-    if (is_empty(cluster[id].disk.last())) cluster[id].consensus->override_restart_rule(1000);
-  }
-}
-
 void run_seed(Trial trial, std::uint64_t seed) {
-  SCOPED_TRACE("seed " + std::to_string(seed));
   Cluster cluster(trial.replica_count, seed);
   cluster.copy_time = trial.copy_time;
   Saboteur saboteur(cluster, seed);
@@ -127,17 +39,12 @@ void run_seed(Trial trial, std::uint64_t seed) {
 
 class RandomFaults : public ::testing::TestWithParam<Trial> {};
 
-// For more seeds: --gtest_repeat=N --gtest_shuffle.
-TEST_P(RandomFaults, LoseNoEntryAndEndInProgress) {
-  constexpr std::uint64_t seeds = 150;
-  const std::uint64_t batch = GTEST_FLAG_GET(shuffle) ? ::testing::UnitTest::GetInstance()->random_seed() : 0;
-  for (std::uint64_t seed = batch * seeds; seed < (batch + 1) * seeds && !HasFailure(); ++seed)
-    run_seed(GetParam(), seed);
-}
+TEST_P(RandomFaults, LoseNoEntryAndEndInProgress) { for_each_seed(150, std::bind_front(run_seed, GetParam())); }
 
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults,
                          ::testing::Values(Trial{3, false}, Trial{4, false}, Trial{4, true},
-                                           Trial{3, false, second}, Trial{4, true, second}),
+                                           Trial{3, false, second}, Trial{4, true, second}, Trial{5, false},
+ Trial{5, true, second}),
                          [](const auto& info) {
                            return std::to_string(info.param.replica_count) +
                                   (info.param.one_is_destroyed ? "LessOne" : "") +

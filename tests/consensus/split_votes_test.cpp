@@ -68,5 +68,7 @@ TEST(NoVoteSplits, WithSlowSyncsAndBusyLoops) {
 
 TEST(NoVoteSplits, AmongFourReplicas) { expect_no_split_vote({4, 40 * millisecond, 50 * millisecond}); }
 
+TEST(NoVoteSplits, AmongFiveReplicas) { expect_no_split_vote({5, 40 * millisecond, 50 * millisecond}); }
+
 }  // namespace
 }  // namespace grove::testing

@@ -36,6 +36,8 @@ class MemoryStorage final : public LogStorage {
 
   Term term() const override { return term_; }
   void save_term(Term term) override { term_ = term; }
+  Membership membership() const override { return membership_; }
+  void save_membership(const Membership& membership) override { membership_ = membership; }
   bool is_founder() const override { return was_founder_ && synced_index_ == log_origin.index; }
   void become_founder() override { was_founder_ = true; }
   LogPosition base() const override { return base_; }
@@ -104,6 +106,7 @@ class MemoryStorage final : public LogStorage {
   const StoredEntry& at(LogIndex index) const { return entries_.at(index - base_.index - 1); }
 
   Term term_ = 0;
+  Membership membership_;
   LogPosition base_ = log_origin;
   LogPosition once_reached_;
   std::deque<StoredEntry> entries_;

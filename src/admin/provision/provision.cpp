@@ -218,7 +218,7 @@ void create_deployment(const Deployment& deployment, const Topology& topology, s
 }
 
 unsigned settle_replica_count(const Deployment& deployment, std::optional<unsigned> asked) {
-  if (asked && !is_replica_count(*asked)) throw UserError("there can be 1, 3 or 4 replicas");
+  if (asked && !is_replica_count(*asked)) throw UserError("there can be 1, 3, 4 or 5 replicas");
   if (!deployment.exists()) return asked.value_or(default_replica_count);
   const unsigned count = deployment.replica_count();
   if (asked && *asked != count) {

@@ -78,6 +78,7 @@ CopiedLog check_and_raise_term(const fs::path& copy, Term term, LogIndex flushed
   if (is_empty(log.last())) throw UserError("it is empty, so this is not the disk of a replica that has run");
   check_entries(log, flushed);
   log.forget_loss();
+  if (term != 0) log.save_membership(log.membership().for_restore());
   log.save_term(std::max(term, log.term()));
   return {log.base(), log.last()};
 }

@@ -18,7 +18,7 @@ struct CopiedLog {
   LogPosition last;
 };
 
-// Copies a log that may be in use, in a term of at least `term`. Each of its files and folders comes from the
+// Copies a log that may be in use. With a `term`, the copy is for a restore, in at least that term. Each of its files and folders comes from the
 // first of `from` that has it. The copy has every entry that the log had synced and not dropped during the
 // last call of `meanwhile`, which returns the last entry that the blocks have. The copy is cut past damage
 // that those have made needless. It is checked entry by entry and synced before it gets its name, which must

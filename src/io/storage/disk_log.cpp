@@ -66,6 +66,11 @@ void DiskLog::save_term(Term term) {
   state_.term = term;
 }
 
+void DiskLog::save_membership(const Membership& membership) {
+  save_state([&](storage::State& state) { state.membership = membership; });
+  state_.membership = membership;
+}
+
 void DiskLog::forget_loss() {
   if (std::exchange(state_.once_reached, {}) != LogPosition{})
     save_state([](storage::State& state) { state.once_reached = {}; });

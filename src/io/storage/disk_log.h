@@ -25,6 +25,8 @@ class DiskLog final : public LogStorage, public LogReader {
 
   Term term() const override { return state_.term; }
   void save_term(Term term) override;
+  Membership membership() const override { return state_.membership; }
+  void save_membership(const Membership& membership) override;
   bool is_founder() const override { return writer_->is_founder(); }
   void become_founder() override;
   LogPosition base() const override { return state_.base; }

@@ -18,6 +18,8 @@ StateFile::StateFile(const std::filesystem::path& folder) : file_(folder / name)
   ByteReader reader(*file_.found());
   state_ = State{reader.number(), {reader.number(), reader.number()}};
   if (!reader.done()) state_->once_reached = {reader.number(), reader.number()};
+  if (!reader.done()) decode(reader, state_->membership);
+  require_format(state_->membership.is_valid(), "a replica's state has an impossible membership");
 }
 
 Term StateFile::term_in(const std::filesystem::path& folder) {
@@ -25,8 +27,10 @@ Term StateFile::term_in(const std::filesystem::path& folder) {
 }
 
 void StateFile::save(const State& state) {
-  file_.save(bytes_of(
-      {state.term, state.base.term, state.base.index, state.once_reached.term, state.once_reached.index}));
+  Bytes content;
+  ByteWriter out(content);
+  encode_all(out, state.term, state.base, state.once_reached, state.membership);
+  file_.save(content);
   state_ = state;
 }
 

@@ -13,6 +13,7 @@ struct State {
   Term term = 0;
   LogPosition base = log_origin;
   LogPosition once_reached;  // See LogStorage.
+  Membership membership;
 };
 
 class StateFile {

@@ -29,7 +29,7 @@ struct LongLink {
 struct UpOptions {
   std::filesystem::path campus_file;
   std::filesystem::path dir;
-  std::optional<unsigned> replicas;  // 1, 3 or 4.
+  std::optional<unsigned> replicas;  // 1, 3, 4 or 5.
   std::optional<Links> links;
   std::vector<std::string> hosts;  // See read_hosts. Empty for one machine.
   std::optional<unsigned> host_index;

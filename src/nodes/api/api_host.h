@@ -11,6 +11,7 @@ namespace grove {
 
 struct Campus;
 class Collector;
+struct MembershipWish;
 
 // What the API needs from the replica process. Calls come from the API's threads, several at once.
 class ApiHost {
@@ -29,6 +30,9 @@ class ApiHost {
   virtual ClockDoubt clock_doubt() { return {}; }
   virtual std::string backup_trouble() { return {}; }
   virtual ReplicaTimes times() { return {}; }
+  // As for Consensus.
+  virtual bool ask_for(const MembershipWish& /*wish*/) { return false; }
+  virtual bool pass_lead_to(std::uint32_t /*heir*/) { return false; }
   // The longest turn of the event loop in each of the last seconds, the present one first.
   virtual std::vector<Micros> longest_turns() const { return {}; }
 };

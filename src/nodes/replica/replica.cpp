@@ -159,6 +159,11 @@ void Replica::post(std::function<void(Collector&, const ReplicaStatus&)> work) {
   });
 }
 
+void Replica::reconfigure(const ReplicaSettings& settings) {
+  consensus_.set_replica_count(settings.count, EventLoop::now());
+  transport_.reconfigure(settings.network);
+}
+
 void Replica::found_log() {
   post([this](Collector&, const ReplicaStatus&) { consensus_.found_log(); });
 }
@@ -197,6 +202,8 @@ void Replica::cut_log(Micros now) {
 void Replica::share_standing(const ReplicaStatus& status) {
   PeerStanding standing{.has_leader = status.leader != 0, .is_in_step = consensus_.is_in_step()};
   for (const ReplicaStatus::PeerStatus& peer : status.peers) {
+    if (!status.membership.has(peer.id)) continue;
+    ++standing.peer_count;
     if (peer.connected) standing.connected.push_back(peer.id);
   }
   // The leader has the most to do.
@@ -270,9 +277,10 @@ void Replica::read_bulletins(Micros now) {
   std::vector<ReplicaCheck::Rival> rivals_in_speed;
   applied_by_peers_.clear();
   backups_began_[status.id] = backup_note_.read();
+  std::erase_if(backups_began_, [&](const auto& each) { return !status.membership.has(each.first); });
   for (const ReplicaStatus::PeerStatus& peer : status.peers) {
     applied_by_peers_[peer.id] = peer.stored_index;
-    if (peer.bulletin.empty()) continue;
+    if (peer.bulletin.empty() || !status.membership.has(peer.id)) continue;
     try {
       ByteReader in(peer.bulletin);
       const auto bulletin = decoded<Bulletin>(in);
@@ -299,7 +307,7 @@ void Replica::read_bulletins(Micros now) {
 void Replica::compare_speed(std::span<const ReplicaCheck::Rival> rivals, const ReplicaStatus& status,
                             Micros now) {
   const bool gave_way = gives_way();
-  compare_with(rivals, status.peers.size() + 1, log_.syncs(), is_outdone_, now);
+  compare_with(rivals, status.membership.last_voter(), log_.syncs(), is_outdone_, now);
   if (gave_way == gives_way()) return;
   log_line(gave_way ? "it no longer leaves the lead to others for being slow"
                     : "it is far slower than the other replicas, so it leaves the lead to them");
@@ -314,8 +322,9 @@ ReplicaTimes Replica::times() {
 }
 
 void Replica::compare_reach(std::span<const std::vector<NodeId>> rivals, Micros now) {
-  const bool is_outdone =
-      reach_.is_outdone(collector_.linked_relays(now), collector_.reached_relays(), rivals, now);
+  const std::vector<NodeId> linked = collector_.linked_relays(now);
+  consensus_.set_unlinked(linked.empty() && !std::ranges::all_of(rivals, &std::vector<NodeId>::empty));
+  const bool is_outdone = reach_.is_outdone(linked, collector_.reached_relays(), rivals, now);
   if (!std::exchange(is_outdone_, is_outdone) && is_outdone)
     log_line("another replica reaches relays that this one does not, so it leaves the lead to others");
 }

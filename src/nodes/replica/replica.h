@@ -36,6 +36,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   bool read_barrier(Micros timeout) override;
   void post(std::function<void(Collector&, const ReplicaStatus&)> work) override;
   void found_log() override;
+  bool ask_for(const MembershipWish& wish) override { return consensus_.ask_for(wish); }
+  bool pass_lead_to(std::uint32_t heir) override { return consensus_.pass_lead_to(heir, EventLoop::now()); }
   const Campus* installed_campus() const override { return first_campus_.get(); }
   ClockDoubt clock_doubt() override {
     return {unsettled_leap(), sealing_clock_.doubt_left(), !sealing_clock_.has_seen_leap()};
@@ -50,8 +52,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   // For a clean stop, once the loop has ended. It flushes the results, writes a checkpoint at the last
   // applied entry, and an ending for any later ones. A kill or a failure meanwhile loses nothing.
   void finish();
-  // Takes new addresses and keys. Throws UserError, and then keeps the old ones.
-  void reconfigure(NetworkSettings network) { transport_.reconfigure(std::move(network)); }
+  // Takes new peers, addresses and keys. Throws UserError, and then keeps the old addresses and keys.
+  void reconfigure(const ReplicaSettings& settings);
 
  private:
   Micros poll(Micros now) override;

@@ -62,7 +62,7 @@ bool serve(const std::filesystem::path& settings_file, Term resumed_term = 0) {
   // A fault in one part must not keep the other's old secrets in force.
   reload = [&] {
     const bool has_network =
-        take("the network", [&](const ReplicaSettings& changed) { replica.reconfigure(changed.network); });
+        take("the network", [&](const ReplicaSettings& changed) { replica.reconfigure(changed); });
     const bool has_api =
         take("the API", [&](const ReplicaSettings& changed) { api->reload(api_settings(changed)); });
     if (has_network && has_api) spdlog::info("took the new settings");

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/assert.h"
+
 namespace grove {
 namespace {
 
@@ -18,12 +20,10 @@ Consensus::Consensus(ConsensusSettings settings, Transport& transport, LogStorag
       transport_(transport),
       storage_(storage),
       random_(settings_.seed),
-      restart_rule_(settings_.replica_count - 1) {
-  if (!is_replica_count(settings_.replica_count)) throw UserError("a collector has 1, 3 or 4 replicas");
+      restart_rule_(settings_.id) {
+  if (!is_replica_count(settings_.replica_count)) throw UserError("a collector has 1, 3, 4 or 5 replicas");
   GROVE_ASSERT(storage_.synced_index() == storage_.last().index);
-  for (ReplicaId id = 1; id <= settings_.replica_count; ++id) {
-    if (id != settings_.id) members_.push_back({ReplicaLink(settings_.id, id, transport, storage)});
-  }
+  load_membership();
 }
 
 void Consensus::start(LogApplication& application, LogIndex newest_restorable) {
@@ -45,6 +45,11 @@ Consensus::Member* Consensus::find(ConnectionId connection) {
   return nullptr;
 }
 
+const Consensus::Member* Consensus::find_peer(ReplicaId id) const {
+  const auto found = std::ranges::find(members_, id, [](const Member& member) { return member.link.peer(); });
+  return found == members_.end() ? nullptr : &*found;
+}
+
 void Consensus::set_time(Micros now) {
   now_ = now;
   if (core_) core_->set_time(now);
@@ -55,6 +60,9 @@ void Consensus::on_connected(ConnectionId connection, const Peer& peer, Micros n
   for (Member& member : members_) {
     if (peer.role != Peer::Role::replica || peer.name != std::to_string(member.link.peer())) continue;
     member.link.on_connected(connection, now);
+    member.meetings.reset();
+    member.probe_answered = 0;
+    member.has_voted = false;
     if (!bulletin_.content.empty()) member.link.send(bulletin_, now);
     if (leads()) member.feed.emplace(storage_.last().index);
     probe_wanted_ = true;
@@ -97,7 +105,12 @@ void Consensus::on_link_lost(const Member& member) {
 }
 
 void Consensus::dispatch(Member& from, const replica_message::Message& message) {
-  if (core_ && message.term > core_->term()) adopt_term(message.term);
+  note_meeting(from, message.standing.meetings);
+  const Membership& theirs = message.standing.membership;
+  if (theirs.is_known() && (!standing_.membership.is_known() || theirs > membership_)) adopt_membership(theirs);
+  // A peer that is recovering may know a membership of a later term than its own.
+  const Term term = std::max(message.term, membership_.since.term);
+  if (core_ && term > core_->term()) adopt_term(term);
   std::visit(
       [&]<class Body>(const Body& body) {
         if constexpr (std::is_same_v<Body, replica_message::Probe>) {
@@ -158,6 +171,8 @@ Micros Consensus::tick_gap() const { return settings_.election_timeout / ticks_p
 
 void Consensus::tick() {
   tick_at_ = now_ + tick_gap();
+  drop_spare_links();
+  standing_.would_lead = could_lead() && !stands_last() && applier_->is_whole();
   for (Member& member : members_) {
     member.link.maintain(now_);
     if (member.link.needs_keepalive(now_)) send_report(member, 0);
@@ -174,6 +189,9 @@ void Consensus::tick() {
   core_->check_majority();
   follow_core();
   if (leads() && should_step_down()) adopt_term(core_->term() + 1);
+  if (!leads()) return;
+  leave_lead_to_preferred();
+  tend_membership();
 }
 
 void Consensus::watch_disk() {
@@ -190,27 +208,23 @@ bool Consensus::disk_hangs() const { return disk_busy_since_ <= now_ - longest_s
 bool Consensus::application_hangs() const { return application_busy_since_ <= now_ - longest_sync; }
 
 bool Consensus::should_step_down() const {
-  const std::size_t needed = peers_in_majority(settings_.replica_count);
+  if (!membership_.has(settings_.id)) return true;
   // Until its first entry is committed, no other may have a log that could win.
   const bool replays_in_vain = is_catching_up() && commit_index_ >= tenure_.opening_index;
   if (((is_outdone_ && !handover_) || replays_in_vain) &&
       now_ - tenure_.elected_at >= shortest_outdone_tenure)
     return true;
-  if (!storage_.has_room() || applier_->is_stuck() || application_hangs()) return peers_with_room() > needed;
+  if (!storage_.has_room() || applier_->is_stuck() || application_hangs()) return holds_for_majority(can_store, Own::nothing);
   const auto is_ahead = [&](const Member& member) {
     return member.link.peer_has_room() && member.feed->stored_index() > storage_.synced_index();
   };
-  return disk_hangs() && std::cmp_greater(std::ranges::count_if(members_, is_ahead), needed);
+  return disk_hangs() && holds_for_majority(is_ahead, Own::nothing);
 }
 
 std::uint64_t Consensus::begin_read() {
   probe_wanted_ = true;
   reads_.begin(probe_number_ + 1);
   return probe_number_ + 1;
-}
-
-std::size_t Consensus::peers_with_room() const {
-  return std::ranges::count_if(members_, [](const Member& member) { return member.link.peer_has_room(); });
 }
 
 }  // namespace grove

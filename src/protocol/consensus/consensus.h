@@ -10,7 +10,6 @@
 #include "base/patience.h"
 #include "protocol/consensus/applier.h"
 #include "protocol/consensus/follower_feed.h"
-#include "protocol/consensus/quorum.h"
 #include "protocol/consensus/raft_core.h"
 #include "protocol/consensus/read_barrier.h"
 #include "protocol/consensus/replica_link.h"
@@ -20,6 +19,7 @@ namespace grove {
 
 struct ConsensusSettings {
   ReplicaId id = 1;
+  // Those that it has addresses for. A log that has no membership yet begins with them all.
   std::uint32_t replica_count = default_replica_count;
   std::uint64_t seed = 0;
   Micros election_timeout = 300 * millisecond;
@@ -81,11 +81,24 @@ class Consensus final : public Machine, public ReplicatedLog {
 
   // Whether another replica would serve the campus better. This one then hands the lead on, and stands last.
   void set_outdone(bool is_outdone) { is_outdone_ = is_outdone; }
+  // While others have links to relays and this one has none, it stands last, but keeps a lead that it has.
+  void set_unlinked(bool is_unlinked) { is_unlinked_ = is_unlinked; }
   bool could_lead() const;
   // A leader proposes no more, and passes the lead to the first of the `heirs` that has its whole log. That
   // is over once another replica leads, or after an election's timeout, when this one may still lead.
   void hand_over(std::vector<ReplicaId> heirs, Micros now);
   bool is_handing_over() const { return handover_.has_value(); }
+
+  // The operator's handover. False if this replica does not lead, or `heir` is not ready for it yet.
+  // Throws UserError if that one may not lead.
+  bool pass_lead_to(ReplicaId heir, Micros now);
+
+  // Gives it links to so many replicas, which changes no vote. Throws UserError.
+  void set_replica_count(std::uint32_t count, Micros now);
+  // A leader logs the wish, and it or its successors then add or remove one replica at a time. False if this
+  // replica cannot log anything now. Throws UserError if the wish is impossible.
+  bool ask_for(const MembershipWish& wish);
+  const Membership& membership() const { return membership_; }
 
   LogIndex applied_index() const { return applier_->applied().index; }
   ReplicaStatus status() const;
@@ -100,7 +113,26 @@ class Consensus final : public Machine, public ReplicatedLog {
     std::optional<Term> led_term;  // If it then led.
     std::uint64_t probe_answered_in_term = 0;
     Bytes bulletin;
+    bool has_answered_leader = false;  // Since a majority last had.
+    // What it has said on this connection, and so since its last start.
+    std::optional<std::uint64_t> meetings;
+    std::uint64_t probe_answered = 0;
+    bool has_voted = false;  // In the vote or pre-vote that this replica waits for.
   };
+  // What this replica itself counts for in a majority.
+  enum class Own : std::uint64_t { nothing = 0, anything = std::numeric_limits<std::uint64_t>::max() };
+
+  template <class ValueOf>
+  std::uint64_t reached_by_majority(ValueOf value_of, Own own = Own::anything) const {
+    return membership_.reached_by_majority([&](ReplicaId id) -> std::uint64_t {
+      return id == settings_.id ? static_cast<std::uint64_t>(own) : std::invoke(value_of, *find_peer(id));
+    });
+  }
+  template <class Test>
+  bool holds_for_majority(Test test, Own own = Own::anything) const {
+    return reached_by_majority(test, own) != 0;
+  }
+  static bool can_store(const Member& member) { return member.link.peer_has_room(); }
 
   struct Handover {
     std::vector<ReplicaId> heirs;
@@ -110,6 +142,7 @@ class Consensus final : public Machine, public ReplicatedLog {
 
   // consensus.cpp
   Member* find(ConnectionId connection);
+  const Member* find_peer(ReplicaId id) const;
   void dispatch(Member& from, const replica_message::Message& message);
   void handle(Member& from, const replica_message::Aside& aside);
   void broadcast(const replica_message::Body& body);
@@ -118,7 +151,6 @@ class Consensus final : public Machine, public ReplicatedLog {
   void tick();
   void on_link_lost(const Member& member);
   bool leads() const { return core_ && core_->role() == RaftCore::Role::leader; }
-  std::size_t peers_with_room() const;
   void watch_disk();
   bool disk_hangs() const;
   bool application_hangs() const;
@@ -132,6 +164,8 @@ class Consensus final : public Machine, public ReplicatedLog {
   // consensus_recovery.cpp
   bool is_behind_floor() const { return !restart_rule_.may_lead(storage_.last()); }
   void send_probe();
+  void note_meeting(Member& from, std::uint64_t meetings);
+  bool is_fresh(const Member& member) const { return member.probe_answered >= first_fresh_probe_; }
   LogPosition log_to_report();
   void send_report(Member& to, std::uint64_t probe_number);
   void on_report(Member& from, Term term, const replica_message::Report& report);
@@ -149,18 +183,33 @@ class Consensus final : public Machine, public ReplicatedLog {
   void follow_core();
   Micros election_timeout() const;
   bool stands_last() const {
-    return !storage_.has_room() || is_outdone_ || is_catching_up() || application_hangs();
+    return !storage_.has_room() || is_outdone_ || is_unlinked_ || is_catching_up() || application_hangs() ||
+           !membership_.prefers_as_leader(settings_.id);
   }
   void delay_election();
   void hasten_election();
   void campaign();
   void ask_for_votes(const std::optional<replica_message::VoteRequest>& request);
+  void forget_votes();
+  void count_votes();
   void handle(Member& from, const replica_message::VoteRequest& request);
   void handle(Member& from, const replica_message::Vote& vote);
 
   // consensus_handover.cpp
   void tend_handover();
+  void leave_lead_to_preferred();
   void handle(Member& from, const replica_message::TakeOver& take_over);
+
+  // consensus_membership.cpp
+  void load_membership();
+  void follow_membership();
+  void drop_spare_links();
+  void adopt_membership(const Membership& membership);
+  void begin_membership();
+  void log_membership(Membership next);
+  ReplicaId awaited_by_change() const;
+  bool has_committed_membership() const;
+  void tend_membership();
 
   // consensus_replication.cpp
   void hear_leader(const Member& leader);
@@ -169,6 +218,8 @@ class Consensus final : public Machine, public ReplicatedLog {
   void handle(Member& from, const replica_message::Stored& stored);
   void handle(Member& from, const replica_message::Mismatch& mismatch);
   void append_own(Bytes content);
+  void note_answer(Member& from);
+  LogIndex stored_by(const Member& member) const;
   void advance_commit(LogIndex synced);
   void acknowledge();
 
@@ -176,7 +227,9 @@ class Consensus final : public Machine, public ReplicatedLog {
   Transport& transport_;
   LogStorage& storage_;
   std::mt19937_64 random_;
-  std::vector<Member> members_;
+  replica_message::Standing standing_;
+  Membership membership_;       // As in the standing, or by the settings while none is known.
+  std::deque<Member> members_;  // By number. There is one for each peer that votes, and maybe for others.
   replica_message::Bulletin bulletin_;
   RestartRule restart_rule_;
   ReadBarrier reads_;
@@ -194,9 +247,11 @@ class Consensus final : public Machine, public ReplicatedLog {
   unsigned terms_without_leader_ = 0;
   Patience patience_;
   std::uint64_t probe_number_ = 0;
+  std::uint64_t first_fresh_probe_ = 0;
   bool probe_wanted_ = false;
   std::size_t mending_requests_ = 0;
   bool is_outdone_ = false;
+  bool is_unlinked_ = false;
   std::optional<Handover> handover_;
   LogIndex synced_at_last_tick_ = 0;
   Micros disk_busy_since_ = never;         // With no entry synced since.
@@ -225,6 +280,9 @@ class Consensus final : public Machine, public ReplicatedLog {
     LogIndex opening_index = 0;
     std::deque<std::size_t> uncommitted_weights;  // Of the entries up to the last.
     std::size_t uncommitted_bytes = 0;
+    LogIndex recent_commit = 0;  // Which a newcomer must have reached.
+    Micros recent_commit_at = 0;
+    Micros next_offer_of_lead = 0;
   };
   Tenure tenure_;
 };

@@ -33,7 +33,9 @@ void Consensus::follow_core() {
   for (Member& member : members_) {
     member.feed.reset();
     member.probe_answered_in_term = 0;
+    member.has_answered_leader = false;
   }
+  forget_votes();
   if (!leads()) return delay_election();
 
   election_at_ = never;
@@ -74,9 +76,10 @@ void Consensus::campaign() {
   }
   ++elections_without_leader_;
   delay_election();
-  if (is_behind_floor() || applier_->is_stuck() || !applier_->is_whole()) return;
+  if (!membership_.has(settings_.id) || is_behind_floor() || applier_->is_stuck() || !applier_->is_whole()) return;
   core_->on_synced(storage_.last().index);
   tenure_.has_yielded = false;
+  forget_votes();
   ask_for_votes(core_->campaign());
 }
 
@@ -106,8 +109,21 @@ void Consensus::handle(Member& from, const replica_message::VoteRequest& request
 }
 
 void Consensus::handle(Member& from, const replica_message::Vote& vote) {
-  if (vote.pre_vote && tenure_.has_yielded) return;
-  ask_for_votes(core_->on_vote(from.link.peer(), vote));
+  if (core_->role() != RaftCore::Role::candidate || vote.pre_vote != core_->is_in_pre_vote()) return;
+  from.has_voted |= vote.granted;
+  count_votes();
+}
+
+void Consensus::forget_votes() {
+  for (Member& member : members_) member.has_voted = false;
+}
+
+void Consensus::count_votes() {
+  if (core_->role() != RaftCore::Role::candidate || !membership_.has(settings_.id)) return;
+  const auto counts = [&](const Member& member) {
+    return member.has_voted && (core_->is_in_pre_vote() ? !tenure_.has_yielded : is_fresh(member));
+  };
+  if (holds_for_majority(counts)) ask_for_votes(core_->on_majority_vote());
 }
 
 }  // namespace grove

@@ -1,5 +1,7 @@
 // Probes and what follows from them: the restart rule and confirmed reads. Also the mending of entries.
 
+#include <utility>
+
 #include "base/history_id.h"
 #include "protocol/consensus/consensus.h"
 
@@ -26,6 +28,16 @@ Term term_of_new_history(Term wanted, Term known) {
 void Consensus::send_probe() {
   probe_wanted_ = false;
   broadcast(replica_message::Probe{++probe_number_});
+}
+
+// Among five, a replica can lose its disk and be vouched for by three that have yet to hear of its last vote
+// or acknowledgment. One of those three may then complete that majority. But that one has met the restarted
+// replica first, and says so. From then on a peer's word counts only once it has answered a later probe.
+void Consensus::note_meeting(Member& from, std::uint64_t meetings) {
+  if (!from.meetings) ++standing_.meetings;
+  if (std::exchange(from.meetings, meetings) == meetings) return;
+  first_fresh_probe_ = probe_number_ + 1;
+  probe_wanted_ = true;
 }
 
 // Entries that wait for a full or hung disk were promised to nobody. This replica cannot stand with them, so
@@ -58,6 +70,8 @@ void Consensus::on_report(Member& from, Term term, const replica_message::Report
                             {term, report.last, report.unproven, report.is_founder, report.once_reached});
     conclude_survey();
   }
+  from.probe_answered = std::max(from.probe_answered, report.probe_number);
+  if (!recovering()) count_votes();
   if (recovering() || report.unproven || term != core_->term() || report.probe_number == 0) return;
   from.probe_answered_in_term = report.probe_number;
   if (report.leader_commit != 0) tenure_.leader_report = report;
@@ -67,7 +81,7 @@ void Consensus::on_report(Member& from, Term term, const replica_message::Report
 // A majority, with the leader among them, was still in this term after the probe was sent, so no later
 // leader had committed anything.
 void Consensus::confirm_reads() {
-  const std::uint64_t probe_number = reached_by_majority(members_, &Member::probe_answered_in_term);
+  const std::uint64_t probe_number = reached_by_majority(&Member::probe_answered_in_term);
   if (leading_term() != 0) return reads_.confirm(probe_number, commit_index_);
   if (tenure_.matched_index == 0) return;  // What it has applied may yet prove to be of another log.
   const replica_message::Report& leader = tenure_.leader_report;
@@ -90,6 +104,7 @@ void Consensus::conclude_survey() {
     return;
   }
   if (term > storage_.term()) storage_.save_term(term);
+  begin_membership();
   start_core(newest_checkpoint_at_start_);
   if (!members_.empty()) hasten_election();
 }
@@ -115,7 +130,7 @@ void Consensus::skip_to_term(Term term) {
 
 void Consensus::start_core(LogPosition committed) {
   RaftCore::Start start{.id = settings_.id,
-                        .replica_count = settings_.replica_count,
+                        .is_lone = members_.empty(),
                         .term = storage_.term(),
                         .committed = committed,
                         .leader_patience = 3 * settings_.election_timeout};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/history_id.h"
+#include "base/assert.h"
 #include "protocol/consensus/consensus.h"
 
 namespace grove {
@@ -25,7 +26,7 @@ std::uint64_t Consensus::leading_term() const {
 
 bool Consensus::has_room() const {
   return !handover_ && storage_.has_room() && tenure_.uncommitted_bytes < max_uncommitted_bytes &&
-         peers_with_room() >= peers_in_majority(settings_.replica_count);
+         holds_for_majority(can_store);
 }
 
 void Consensus::propose(Bytes entry) {
@@ -114,27 +115,33 @@ void Consensus::acknowledge() {
 void Consensus::handle(Member& from, const replica_message::Stored& stored) {
   if (!from.feed) return;
   from.feed->on_stored(stored);
-  core_->on_stored(from.link.peer(), 0);
+  note_answer(from);
 }
 
 void Consensus::handle(Member& from, const replica_message::Mismatch& mismatch) {
   if (!from.feed) return;
   from.feed->on_mismatch(mismatch);
-  core_->on_stored(from.link.peer(), 0);
+  note_answer(from);
+}
+
+void Consensus::note_answer(Member& from) {
+  from.has_answered_leader = true;
+  if (!holds_for_majority(&Member::has_answered_leader)) return;
+  core_->on_majority_stored(0);
+  for (Member& member : members_) member.has_answered_leader = false;
+}
+
+LogIndex Consensus::stored_by(const Member& member) const {
+  return is_fresh(member) ? member.feed->stored_index() : 0;
 }
 
 void Consensus::advance_commit(LogIndex synced) {
   core_->on_synced(synced);
   if (!leads()) return;
-  // libraft never forgets an acknowledgment, though a follower may come back with less. So it hears of
-  // them only when they complete a majority with this replica's own disk.
-  const auto stored_by = [](const Member& member) { return member.feed->stored_index(); };
-  const LogIndex on_majority =
-      members_.empty() ? 0 : std::min(reached_by_majority(members_, stored_by), synced);
+  const auto stored = [&](const Member& member) { return stored_by(member); };
+  const LogIndex on_majority = members_.empty() ? 0 : std::min(reached_by_majority(stored), synced);
   if (on_majority >= tenure_.opening_index && on_majority > core_->commit_index()) {
-    for (const Member& member : members_) {
-      if (stored_by(member) >= on_majority) core_->on_stored(member.link.peer(), on_majority);
-    }
+    core_->on_majority_stored(on_majority);
     GROVE_ASSERT(core_->commit_index() == on_majority);
   }
   commit_index_ = std::max(commit_index_, core_->commit_index());

@@ -34,6 +34,7 @@ std::string Consensus::what_it_waits_for() const {
   std::map<ReplicaId, LogPosition> with_loss;
   const bool own_loss_counts = restart_rule_.shows_loss(storage_) && !restart_rule_.overridden();
   for (const Member& member : members_) {
+    if (!membership_.has(member.link.peer())) continue;
     // After an override, each survey may end as soon as it has its answers.
     const auto& answers = restart_rule_.overridden() && member.link.connected()
                               ? restart_rule_.latest_answers()
@@ -52,10 +53,11 @@ std::string Consensus::what_it_waits_for() const {
   std::vector<std::string> reasons;
   if (!silent.empty()) {
     reasons.push_back(fmt::format(
-        "waiting for replica {} to answer: a replica cannot tell whether its disk is old until two others "
+        "waiting for replica {} to answer: a replica cannot tell whether its disk is old until {} others "
         "vouch for it. Start that replica with its own disk. If the disk is gone for good, `grove override` "
         "on replica {} goes on without it, and loses whatever only it held",
-        fmt::join(silent, " or "), settings_.id));
+        fmt::join(silent, " or "), peers_that_must_vouch(membership_.last_voter()) == 2 ? "two" : "three",
+        settings_.id));
   }
   for (const auto& [replica, log] : with_loss) reasons.push_back(advice_on_loss(replica, log));
   return fmt::format("{}", fmt::join(reasons, "; also, "));
@@ -67,11 +69,14 @@ bool Consensus::is_catching_up() const {
 }
 
 bool Consensus::could_lead() const {
-  return !recovering() && !is_catching_up() && !applier_->is_stuck() && storage_.has_room() && !disk_hangs();
+  return !recovering() && !is_catching_up() && !applier_->is_stuck() && storage_.has_room() && !disk_hangs() &&
+         membership_.prefers_as_leader(settings_.id);
 }
 
 std::string Consensus::trouble() const {
   if (recovering() && members_.empty() && !restart_rule_.shows_loss(storage_)) return "starting";
+  if (standing_.membership.is_known() && !membership_.has(settings_.id) && settings_.id > membership_.wanted_count)
+    return fmt::format("it is none of the collector's {} replicas, and has no vote", membership_.count);
   if (std::string reason = waits_for_peers() ? what_it_waits_for() : ""; !reason.empty()) return reason;
   if (!storage_.has_room())
     return "its disk is full or failing: make room, but delete nothing in its data directory";
@@ -83,7 +88,7 @@ std::string Consensus::trouble() const {
   }
   if (tenure_.leader == 0) {
     return fmt::format("no leader is known: {} replicas must be up and reach each other",
-                       peers_in_majority(settings_.replica_count) + 1);
+                       majority_of(membership_.last_voter()));
   }
   if (leads() && !handover_ && !has_room())
     return "too few other replicas can store entries: they are full, slow or away";
@@ -105,7 +110,10 @@ ReplicaStatus Consensus::status() const {
                        .commit_index = commit_index_,
                        .applied_index = applied_index(),
                        .has_room = storage_.has_room(),
-                       .trouble = trouble()};
+                       .trouble = trouble(),
+                       .membership = membership_,
+                       .membership_is_committed = has_committed_membership(),
+                       .awaited_by_change = leads() && membership_.is_changing() ? awaited_by_change() : 0};
   for (const Member& member : members_) {
     status.peers.push_back({.id = member.link.peer(),
                             .connected = member.link.connected(),

@@ -1,31 +1,12 @@
 #pragma once
 
-#include <compare>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "base/codec.h"
-#include "base/units.h"
+#include "protocol/consensus/membership.h"
 
 namespace grove {
-
-using Term = std::uint64_t;
-
-// Ordered as Raft orders logs by their last entries.
-struct LogPosition {
-  Term term = 0;
-  LogIndex index = 0;
-
-  auto operator<=>(const LogPosition&) const = default;
-  GROVE_FIELDS(term, index)
-};
-
-// What precedes the first entry of every log.
-inline constexpr LogPosition log_origin{.term = 1, .index = 1};
-
-// Whether a log that ends there has never held an entry.
-constexpr bool is_empty(LogPosition last) { return last.index <= log_origin.index; }
 
 struct StoredEntry {
   Term term = 0;
@@ -53,6 +34,10 @@ class LogStorage {
   virtual Term term() const = 0;
   // Durable on return.
   virtual void save_term(Term term) = 0;
+
+  virtual Membership membership() const = 0;
+  // Durable on return.
+  virtual void save_membership(const Membership& membership) = 0;
 
   // A founder has agreed to begin the log, and has stored none of it yet, so its empty log is no loss. That
   // ends before synced_index() or base() first moves, and holds again once every entry has been truncated.

@@ -19,6 +19,7 @@ using replica_message::VoteRequest;
 
 constexpr const char* any_address = "peer";
 constexpr unsigned char message_version = 2;
+constexpr ReplicaId rest_of_majority = replica_counts.back() + 1;
 
 void require_success(int code) {
   if (code != 0) throw std::runtime_error(fmt::format("libraft failed: {}", raft_strerror(code)));
@@ -43,7 +44,7 @@ raft_event make_event(raft_event_type type) {
 struct RaftCore::Library {
   raft state{};
   raft_update update{};
-  std::uint32_t replica_count = 0;
+  bool is_lone = false;
   raft_time now_ms = 0;
   raft_time skipped_ms = 0;
 
@@ -94,17 +95,16 @@ struct RaftCore::Library {
     raft_snapshot_metadata snapshot{
         .index = position.index, .term = position.term, .configuration_index = log_origin.index};
     raft_configuration_init(&snapshot.configuration);
-    for (ReplicaId id = 1; id <= replica_count; ++id) {
-      require_success(
-          raft_configuration_add(&snapshot.configuration, id, std::to_string(id).c_str(), RAFT_VOTER));
-    }
+    require_success(raft_configuration_add(&snapshot.configuration, state.id, "self", RAFT_VOTER));
+    if (!is_lone)
+      require_success(raft_configuration_add(&snapshot.configuration, rest_of_majority, "rest", RAFT_VOTER));
     return snapshot;
   }
 };
 
 RaftCore::RaftCore(const Start& start) : library_(std::make_unique<Library>()) {
   raft* state = &library_->state;
-  library_->replica_count = start.replica_count;
+  library_->is_lone = start.is_lone;
   require_success(raft_init(state, nullptr, nullptr, start.id, any_address));
   raft_set_pre_vote(state, true);
   raft_set_election_timeout(state, start.leader_patience / millisecond);
@@ -152,13 +152,12 @@ std::optional<VoteRequest> RaftCore::campaign() {
   return request;
 }
 
-std::optional<VoteRequest> RaftCore::on_vote(ReplicaId from, const replica_message::Vote& vote) {
-  if (role() != Role::candidate || vote.pre_vote != in_pre_vote_) return std::nullopt;
-  raft_message message = make_message(RAFT_REQUEST_VOTE_RESULT, from);
+std::optional<VoteRequest> RaftCore::on_majority_vote() {
+  raft_message message = make_message(RAFT_REQUEST_VOTE_RESULT, rest_of_majority);
   message.request_vote_result = {.version = message_version,
-                                 .term = term() + (vote.pre_vote ? 1 : 0),
-                                 .vote_granted = vote.granted,
-                                 .pre_vote = vote.pre_vote};
+                                 .term = term() + (in_pre_vote_ ? 1 : 0),
+                                 .vote_granted = true,
+                                 .pre_vote = in_pre_vote_};
   library_->receive(message);
   if (role() == Role::leader) {
     if (library_->added_entries()) {
@@ -225,8 +224,8 @@ void RaftCore::add_entry() {
   library_->step(event);
 }
 
-void RaftCore::on_stored(ReplicaId from, LogIndex index) {
-  raft_message message = make_message(RAFT_APPEND_ENTRIES_RESULT, from);
+void RaftCore::on_majority_stored(LogIndex index) {
+  raft_message message = make_message(RAFT_APPEND_ENTRIES_RESULT, rest_of_majority);
   message.append_entries_result = {
       .version = message_version, .term = term(), .last_log_index = index > commit_index() ? index : 0};
   library_->receive(message);

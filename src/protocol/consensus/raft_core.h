@@ -11,13 +11,16 @@ namespace grove {
 // libraft's state machine. It decides terms, votes, whether logs match and what is committed. It sees
 // only the terms of the entries after a recent checkpoint, never their content, and what it would send
 // to followers is left to FollowerFeed. Messages given to it must be of the current term.
+//
+// libraft never forgets a vote or an acknowledgment, though the replica that gave it may have lost its disk.
+// So the caller counts majorities, and libraft knows of one peer, which stands for the rest of a majority.
 class RaftCore {
  public:
   enum class Role : std::uint8_t { follower, candidate, leader };
 
   struct Start {
     ReplicaId id = 0;
-    std::uint32_t replica_count = 0;
+    bool is_lone = false;
     Term term = 0;  // Its vote in this term counts as spent.
     LogPosition committed;
     std::vector<Term> later_terms;  // Of the synced entries that follow.
@@ -41,7 +44,9 @@ class RaftCore {
   void adopt_term(Term term);
   // These two return a request for every peer, if there is one to send.
   std::optional<replica_message::VoteRequest> campaign();
-  std::optional<replica_message::VoteRequest> on_vote(ReplicaId from, const replica_message::Vote& vote);
+  std::optional<replica_message::VoteRequest> on_majority_vote();
+  // For a candidate: which kind of vote it waits for.
+  bool is_in_pre_vote() const { return in_pre_vote_; }
   bool grant(ReplicaId from, const replica_message::VoteRequest& request);
 
   // Null if the append contradicts a committed entry.
@@ -51,7 +56,8 @@ class RaftCore {
 
   // For a leader.
   void add_entry();
-  void on_stored(ReplicaId from, LogIndex index);
+  // With 0, the majority has only shown that it is there.
+  void on_majority_stored(LogIndex index);
   void check_majority();
 
   void set_time(Micros now);

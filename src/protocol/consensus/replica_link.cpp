@@ -16,11 +16,13 @@ constexpr Micros redial_delay = 40 * millisecond;
 
 }  // namespace
 
-ReplicaLink::ReplicaLink(ReplicaId self, ReplicaId peer, Transport& transport, const LogStorage& storage)
+ReplicaLink::ReplicaLink(ReplicaId self, ReplicaId peer, Transport& transport, const LogStorage& storage,
+                         const replica_message::Standing& standing)
     : peer_(peer),
       link_(transport, {Peer::Role::replica, std::to_string(peer)}, self < peer,
             {max_frame_bytes, max_silence, redial_delay}),
-      storage_(storage) {}
+      storage_(storage),
+      standing_(standing) {}
 
 bool ReplicaLink::has_credit() const {
   return connected() && session_.bulk_sent_bytes < session_.bulk_credited_bytes + max_bulk_in_flight_bytes;
@@ -45,6 +47,7 @@ std::vector<replica_message::Message> ReplicaLink::receive(ByteView bytes, Micro
   link_.receive(bytes, now, [&](ByteView frame) {
     const auto& message = messages.emplace_back(replica_message::parse(frame));
     session_.peer_has_room = message.has_room;
+    session_.peer_would_lead = message.standing.would_lead;
     session_.bulk_credited_bytes = message.bulk_taken_bytes;
     session_.bulk_received_bytes += bulk_bytes(message.body);
   });
@@ -62,7 +65,8 @@ void ReplicaLink::send(replica_message::Body body, Micros now) {
     replica_message::serialize({.term = storage_.term(),
                                 .has_room = storage_.has_room(),
                                 .bulk_taken_bytes = session_.bulk_taken_bytes,
-                                .body = std::move(body)},
+                                .body = std::move(body),
+                                .standing = standing_},
                                frame);
   });
 }
@@ -70,6 +74,11 @@ void ReplicaLink::send(replica_message::Body body, Micros now) {
 void ReplicaLink::maintain(Micros now) {
   link_.maintain(now);
   if (!connected()) session_ = {};
+}
+
+void ReplicaLink::close(Micros now) {
+  link_.close(now);
+  session_ = {};
 }
 
 }  // namespace grove

@@ -57,12 +57,15 @@ void serialize(const Message& message, Bytes& out) {
   writer.number(message.bulk_taken_bytes);
   writer.number(first_type + message.body.index());
   std::visit([&](const auto& body) { encode(writer, body); }, message.body);
+  encode(writer, message.standing);
 }
 
 Message parse(ByteView bytes) {
   ByteReader in(bytes);
-  Message message{in.number(), in.number<bool>(), in.number(), parse_body(in, in.number())};
+  Message message{in.number(), in.number<bool>(), in.number(), parse_body(in, in.number()),
+                  decoded<Standing>(in)};
   require_format(in.done(), "a replica's message is too long");
+  require_format(message.standing.membership.is_valid(), "a replica's message has an impossible membership");
   if (const auto* append = std::get_if<Append>(&message.body)) check_terms(*append, message.term);
   return message;
 }

@@ -107,11 +107,22 @@ struct TakeOver {
 using Body = std::variant<Probe, Report, VoteRequest, Vote, Append, Stored, Mismatch, Checkpoint, MendRequest,
                           Mend, Bulletin, Aside, Committed, TakeOver>;
 
+// What the sender says of itself in every message.
+struct Standing {
+  Membership membership;
+  // How many connections to other replicas it has heard from, since it started. See Consensus::note_meeting.
+  std::uint64_t meetings = 0;
+  bool would_lead = false;
+
+  GROVE_FIELDS(membership, meetings, would_lead)
+};
+
 struct Message {
   Term term = 0;
   bool has_room = false;
   std::uint64_t bulk_taken_bytes = 0;  // Credit: the total that the sender has taken on this connection.
   Body body;
+  Standing standing;
 };
 
 void serialize(const Message& message, Bytes& out);

@@ -1,16 +1,21 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "protocol/consensus/membership.h"
 
 namespace grove {
 
-// From 1.
-using ReplicaId = std::uint32_t;
+// What the operator asks of the replicas. A part that is left out stays as it is.
+struct MembershipWish {
+  std::optional<std::uint32_t> count;
+  std::optional<std::vector<ReplicaId>> kept_from_leading;
+};
 
 struct ReplicaStatus {
   struct PeerStatus {
@@ -31,7 +36,11 @@ struct ReplicaStatus {
   LogIndex applied_index = 0;
   bool has_room = true;  // On this replica's own disk.
   std::string trouble;   // For the operator: what it waits for, and what to do. Empty when all is well.
-  std::vector<PeerStatus> peers;
+  std::vector<PeerStatus> peers;  // Also those that have yet to join, or have just left.
+  Membership membership;
+  // Only a leader knows these.
+  bool membership_is_committed = false;  // In its own term.
+  ReplicaId awaited_by_change = 0;
 };
 
 }  // namespace grove

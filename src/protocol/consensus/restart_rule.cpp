@@ -6,11 +6,6 @@
 #include "base/history_id.h"
 
 namespace grove {
-namespace {
-
-constexpr std::size_t peers_that_must_vouch = 2;
-
-}  // namespace
 
 void RestartRule::on_answer(ReplicaId peer, std::uint64_t probe_number, const Answer& answer) {
   latest_answers_[peer] = answer;
@@ -18,14 +13,17 @@ void RestartRule::on_answer(ReplicaId peer, std::uint64_t probe_number, const An
 }
 
 bool RestartRule::all_are_empty(LogPosition own_log) const {
-  return is_empty(own_log) && answers_.size() == peer_count_ &&
-         std::ranges::all_of(answers_, [](const auto& entry) { return is_empty(entry.second.log); });
+  for (ReplicaId id = 1; id <= membership_.last_voter(); ++id) {
+    const auto answer = answers_.find(id);
+    if (id != own_id_ && (answer == answers_.end() || !is_empty(answer->second.log))) return false;
+  }
+  return is_empty(own_log);
 }
 
 bool RestartRule::shows_loss(const Answer& answer, const LogStorage& own) const {
   if (is_empty(answer.log)) return !answer.is_founder;
   // Only the operator cuts the log of a lone replica.
-  return peer_count_ != 0 && std::max(own.last(), sum_up(0).best_log) < answer.once_reached;
+  return !is_lone() && std::max(own.last(), sum_up(0).best_log) < answer.once_reached;
 }
 
 bool RestartRule::shows_loss(const LogStorage& own) const {
@@ -40,11 +38,17 @@ bool RestartRule::vouches(const Answer& answer, const LogStorage& own) const {
   return !shows_loss(answer, own) && !shows_loss(own);
 }
 
+bool RestartRule::is_vouched_for(const LogStorage& own, unsigned replica_count) const {
+  unsigned vouching = one_peer_waived_ || resumed_term_ != 0 ? 1 : 0;
+  for (const auto& [peer, answer] : answers_) vouching += peer <= replica_count && vouches(answer, own) ? 1 : 0;
+  return vouching >= peers_that_must_vouch(replica_count);
+}
+
 RestartRule::Findings RestartRule::sum_up(Term own_term) const {
   Findings found{.highest_term = own_term};
   for (const auto& [peer, answer] : answers_) {
     found.highest_term = std::max(found.highest_term, answer.term);
-    found.best_log = std::max(found.best_log, answer.log);
+    if (membership_.has(peer)) found.best_log = std::max(found.best_log, answer.log);
   }
   return found;
 }
@@ -58,11 +62,10 @@ Term RestartRule::founding_term(const LogStorage& own) const {
 
 std::optional<RestartRule::Findings> RestartRule::conclude(const LogStorage& own,
                                                            std::uint64_t next_probe_number) {
-  std::size_t vouching = one_peer_waived_ || resumed_term_ != 0 ? 1 : 0;
-  for (const auto& [peer, answer] : answers_) vouching += vouches(answer, own) ? 1 : 0;
-  if (peer_count_ == 0 ? shows_loss(own) : vouching < std::min(peers_that_must_vouch, peer_count_))
+  if (is_lone() ? shows_loss(own)
+                : !is_vouched_for(own, membership_.count) || !is_vouched_for(own, membership_.former_count))
     return std::nullopt;
-  const Findings findings = sum_up(std::max(own.term(), std::exchange(resumed_term_, 0)));
+  const Findings findings = sum_up(std::max({own.term(), membership_.since.term, std::exchange(resumed_term_, 0)}));
   floor_ = findings.best_log;
   answers_.clear();
   one_peer_waived_ = false;

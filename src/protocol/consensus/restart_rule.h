@@ -11,8 +11,8 @@ namespace grove {
 // A replica cannot tell that its disk is old, so after every start it learns from its peers what it may
 // have promised: their highest term bounds its votes, and their best log bounds its acknowledgments.
 //
-// Two peers must vouch for it. A majority that it was part of has one of its two peers, or two of its three,
-// so any two peers include one of that majority. That one remembers, as long as only one disk is lost at a
+// So many members must vouch for it that they include another of every majority that it was part of: two of
+// three or four, and three of five. That one remembers, as long as only one disk is lost at a
 // time. An empty disk is a loss that shows. So while a replica is empty, another that has yet to be vouched
 // for may be a second loss, and neither's word counts for the other. Only a founder is empty without a loss.
 // A log that damage has cut is such a loss too, unless another is known to be as long as it was.
@@ -31,7 +31,10 @@ class RestartRule {
     LogPosition best_log;
   };
 
-  explicit RestartRule(std::size_t peer_count) : peer_count_(peer_count) {}
+  explicit RestartRule(ReplicaId own_id) : own_id_(own_id) {}
+
+  // The newest that this replica or any that has answered knows of. Only its members' answers count.
+  void set_membership(const Membership& membership) { membership_ = membership; }
 
   // Whether a replica with this log may have this one's vote. That goes for its own log too.
   bool may_lead(LogPosition log) const { return log >= floor_; }
@@ -43,14 +46,14 @@ class RestartRule {
   bool overridden() const { return overridden_; }
   bool override_is_pending() const { return one_peer_waived_; }
   // This process had met the rule, and has then emptied its disk for a leader of this term. It has promised
-  // nothing since, so that is no loss, and one peer that has met the rule can vouch for it.
+  // nothing since, so that is no loss, and it needs one peer fewer.
   void resume_in(Term term) { resumed_term_ = term; }
 
   void on_answer(ReplicaId peer, std::uint64_t probe_number, const Answer& answer);
   const std::map<ReplicaId, Answer>& answers() const { return answers_; }
   // Also those of surveys that have ended.
   const std::map<ReplicaId, Answer>& latest_answers() const { return latest_answers_; }
-  // Every replica has answered, and none holds an entry.
+  // Every member has answered, and none holds an entry.
   bool all_are_empty(LogPosition own_log) const;
   // If they are, the term in which the operator has told them to begin a log. Otherwise 0.
   Term founding_term(const LogStorage& own) const;
@@ -63,9 +66,12 @@ class RestartRule {
 
  private:
   bool vouches(const Answer& answer, const LogStorage& own) const;
+  bool is_vouched_for(const LogStorage& own, unsigned replica_count) const;
+  bool is_lone() const { return membership_.count == 1; }
   Findings sum_up(Term own_term) const;
 
-  std::size_t peer_count_;
+  ReplicaId own_id_;
+  Membership membership_;
   bool one_peer_waived_ = false;
   bool overridden_ = false;
   Term resumed_term_ = 0;

@@ -25,7 +25,7 @@ void PeerLink::on_closed(Micros now) {
 }
 
 void PeerLink::close(Micros now) {
-  transport_.close(connection_);
+  if (connection_ != 0) transport_.close(connection_);
   on_closed(now);
 }
 
