@@ -468,6 +468,65 @@ paths:
                 properties:
                   term: {type: integer, description: This replica's term.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/replicas:
+    post:
+      summary: Change how many replicas vote, or which may lead. Use `grove apply --replicas`, which also writes their settings, or `grove lead`.
+      security: [{bearer: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: A field that is left out stays as it is.
+              properties:
+                count: {type: integer, enum: [3, 4, 5]}
+                never_lead: {type: array, items: {type: string}, description: Replicas' names. They replace the earlier list.}
+      responses:
+        "200":
+          description: The wish is committed, and the leader goes on with it by itself. It is safe to send it again.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [count, changing, waits_for]
+                properties:
+                  count: {type: integer, description: How many replicas vote now.}
+                  changing: {type: boolean}
+                  waits_for: {type: integer, nullable: true, description: The replica that the change waits for.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/lead:
+    post:
+      summary: Ask the leader to hand over to another replica. It answers 409 if that one is not ready within 5 s.
+      security: [{bearer: []}]
+      parameters:
+        - {name: to, in: query, required: true, description: The replica's name., schema: {type: string}}
+      responses:
+        "200":
+          description: That replica leads.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [leader]
+                properties:
+                  leader: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/override:
+    post:
+      summary: Let this replica go on without a peer that it waits for, which may lose readings. Use `grove override --all`, which first checks that it is needed.
+      security: [{bearer: []}]
+      responses:
+        "200":
+          description: A replica that waits for nobody is left alone.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [overridden]
+                properties:
+                  overridden: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
   /v1/retire:
     post:
       summary: Stop waiting for sensors until they return, or give up on a gateway
@@ -923,6 +982,7 @@ components:
             leader: {type: integer, nullable: true}
             term: {type: integer}
             waiting: {type: string, nullable: true, description: Why it does not serve yet.}
+            last_index: {type: integer, description: The last entry of its log.}
             commit_index: {type: integer}
             applied_index: {type: integer}
             longest_turns_us:
@@ -950,6 +1010,8 @@ components:
                   number: {type: integer}
                   connected: {type: boolean}
                   lag_s: {type: number, description: How far it is behind the leader.}
+                  votes: {type: boolean, description: False for a replica that has yet to join, or has just left.}
+                  never_leads: {type: boolean, description: Whether `grove lead --never` keeps it from leading.}
                   release: {type: string, description: As last heard.}
                   url: {type: string, description: Of another replica that this one has heard from.}
         campus:

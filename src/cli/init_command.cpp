@@ -21,6 +21,7 @@ void run_init(const InitArguments& arguments) {
     fmt::print(
         "Replicas have moved. Install the bundles in {0}/bundles, then "
         "`grove restore` a backup.\n"
+        "If a replica has survived, run `grove override --all --dir {0}` instead.\n"
         "If this deployment has never run, run `grove found --dir {0}` instead of the restore.\n",
         arguments.dir);
   } else if (outcome == admin::InitOutcome::bundles) {

@@ -4,6 +4,7 @@
 
 #include "admin/upkeep/collector_backup.h"
 #include "admin/upkeep/new_history.h"
+#include "admin/upkeep/override_all.h"
 #include "admin/upkeep/owner_keeper.h"
 #include "cli/command.h"
 #include "io/deploy/deployment.h"
@@ -19,6 +20,7 @@ struct Options {
   std::string operand;
   bool is_forced = false;
   bool accepts_loss = false;
+  bool is_for_all = false;
 
   // Those that are on this machine.
   std::vector<ReplicaSettings> replicas() const {
@@ -63,20 +65,24 @@ struct Description {
   const char* example;
   const char* force_help = nullptr;
   const char* loss_help = nullptr;
+  const char* all_help = nullptr;
 };
 
 void add_command(CLI::App& grove, const Description& description, std::string (*run)(const Options&)) {
   const auto options = std::make_shared<Options>();
   CLI::App* command = grove.add_subcommand(description.name, description.summary);
-  command->add_option(description.operand, options->operand, description.operand_help)->required();
+  CLI::Option* operand = command->add_option(description.operand, options->operand, description.operand_help);
+  operand->required(description.all_help == nullptr);
   CLI::Option_group* where = command->add_option_group("Which collector");
-  where->add_option("--dir", options->dir, "A deployment's directory");
+  CLI::Option* dir = where->add_option("--dir", options->dir, "A deployment's directory");
   where->add_option("--settings", options->settings_file, "One installed replica's settings.json");
   where->require_option(1);
   if (description.force_help != nullptr)
     command->add_flag("--force", options->is_forced, description.force_help);
   if (description.loss_help != nullptr)
     command->add_flag("--accept-loss", options->accepts_loss, description.loss_help);
+  if (description.all_help != nullptr)
+    command->add_flag("--all", options->is_for_all, description.all_help)->excludes(operand)->needs(dir);
   command->footer(fmt::format("Example:\n  {}", description.example));
   command->callback([options, run] { fmt::print("{}\n", run(*options)); });
 }
@@ -104,8 +110,11 @@ const Command upkeep_commands([](CLI::App& grove) {
               {"override",
                "Make a replica go on without a peer that it waits for or without its own lost disk, or a "
                "lone replica without its damaged entries. Saved readings may be lost.",
-               "REPLICA", "The replica's name", "grove override collector-2 --dir run"},
+               "REPLICA", "The replica's name", "grove override --all --dir site\n  grove override collector-2 --dir run", nullptr, nullptr,
+               "Every replica that waits, on whichever machine it runs"},
               [](const Options& options) {
+                if (options.is_for_all) return admin::override_all(Deployment(options.dir));
+                if (options.operand.empty()) throw UserError("name the replica, or give --all");
                 const ReplicaSettings replica = options.named_replica();
                 const OwnerKeeper owner(replica.data_dir);
                 return override_replica(replica);

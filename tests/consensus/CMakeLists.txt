@@ -20,8 +20,7 @@ plant_in_consensus(lost_word_counts consensus_recovery.cpp
                    *CountNo*ThatWasLost*)
 plant_in_consensus(old_disk_trusts_its_members consensus.cpp
                    "theirs > membership_" "(core_ && theirs > membership_)"
-                   RandomChanges.*)
-plant_in_consensus(two_leave_at_once consensus_membership.cpp
-                   "next.count = next.wanted_count > next.count ? next.count + 1 : next.count - 1;"
-                   "next.count = next.former_count = next.wanted_count < next.count ? next.wanted_count : next.count + 1;"
+                   *OldDisk:*ADiskFromBeforeTheChange*)
+plant_in_consensus(change_waits_for_nobody consensus_membership.cpp
+                   "has_committed_membership() && awaited_by_change() == 0" "true"
                    RandomChanges.*)

@@ -44,7 +44,9 @@ void Cluster::Replica::apply(LogIndex index, ByteView entry) {
   disk.flushed = std::max(disk.flushed, index);
   const std::pair applied{index, ByteReader(entry).number()};
   if (applied_count == cluster.committed_.size()) cluster.committed_.push_back(applied);
-  EXPECT_EQ(cluster.committed_.at(applied_count++), applied) << "at replica " << id;
+  // One difference brings thousands after it.
+  if (cluster.committed_.at(applied_count++) != applied && !::testing::Test::HasFailure())
+    ADD_FAILURE() << "replica " << id << " applies another entry than the others did, at index " << index;
 }
 
 Bytes Cluster::Replica::checkpoint() const {

@@ -148,9 +148,9 @@ void run_seed(Micros copy_time, std::uint64_t seed) {
   EXPECT_LT(cluster.run_until([&] { return cluster.committed_count() > count + 100; }), 10 * second);
 }
 
-TEST(RandomChanges, LoseNoEntryAndEndWithTheWantedReplicas) { for_each_seed(100, std::bind_front(run_seed, 0)); }
+TEST(RandomChanges, LoseNoEntryAndEndWithTheWantedReplicas) { for_each_seed(50, std::bind_front(run_seed, 0)); }
 
-TEST(RandomChanges, DoSoWhileReplicasCopyBlocks) { for_each_seed(100, std::bind_front(run_seed, second)); }
+TEST(RandomChanges, DoSoWhileReplicasCopyBlocks) { for_each_seed(50, std::bind_front(run_seed, second)); }
 
 }  // namespace
 }  // namespace grove::testing

@@ -14,6 +14,7 @@
 #include "admin/provision/moved_segments.h"
 #include "admin/provision/past_edits.h"
 #include "admin/provision/provision.h"
+#include "admin/provision/replica_change.h"
 #include "admin/provision/rotation.h"
 #include "admin/provision/unsent_rows.h"
 #include "io/net/event_loop.h"
@@ -24,7 +25,9 @@
 namespace grove::admin {
 namespace {
 
-std::vector<Peer> moved_replicas(const Deployment& deployment, const Campus& current, const Campus& next) {
+// Also those that are removed.
+std::vector<Peer> moved_replicas(const Deployment& deployment, const Campus& current, const Campus& next,
+                                 unsigned next_count) {
   std::vector<Peer> moved;
   for (unsigned number = 1; number <= deployment.replica_count(); ++number) {
     const auto address_in = [&](const Campus& campus) {
@@ -34,7 +37,7 @@ std::vector<Peer> moved_replicas(const Deployment& deployment, const Campus& cur
     };
     const std::string before = address_in(current);
     const std::string after = address_in(next);
-    if (!before.empty() && !after.empty() && before != after) moved.push_back(replica_peer(number));
+    if (!before.empty() && (!after.empty() || number > next_count) && before != after) moved.push_back(replica_peer(number));
   }
   return moved;
 }
@@ -132,6 +135,9 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   ApiClient api(api_addresses(deployment));
   const Descriptor lock = lock_directory(deployment);
   const Campus known = deployment.campus();
+  const unsigned former_count = deployment.replica_count();
+  const unsigned replica_count = replica_count_after(deployment, options.replicas);
+  const bool changes_replicas = options.replicas && replica_count > 1;
 
   // The collector's version is the true one: this directory may have missed an edit.
   const Campus current = running_campus(api, reading);
@@ -142,11 +148,11 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   keep_time_of_removals(wanted);
   if (has_undated_settings(wanted)) date_former_settings(wanted, time_of_edit(api));
   // The machine that a replica has left may still hold its key.
-  const std::vector<Peer> moved = moved_replicas(deployment, current, wanted);
+  const std::vector<Peer> moved = moved_replicas(deployment, current, wanted, replica_count);
   for (const Peer& replica : moved) supersede_key(deployment, wanted, replica);
   edits.set_version(wanted);
   const bool edited = edits.was_taken_back() || differs_but_for_version(current, wanted);
-  Topology next(edited ? std::move(wanted) : Campus(current), deployment.replica_count());
+  Topology next(edited ? std::move(wanted) : Campus(current), replica_count);
   Applied applied{next.campus().version, edited || !in_step};
 
   // All that can be refused is tried before the edit is committed.
@@ -160,6 +166,8 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   if (options.dry_run) {
     check_removed_segments(api, current, next.campus());
     applied.changes = describe_edit(current, next.campus());
+    if (replica_count != former_count)
+      applied.changes.push_back(fmt::format("the collector goes from {} to {} replicas", former_count, replica_count));
     if (!in_step) applied.changes.emplace_back("this directory catches up with the collector's campus");
     if (loss) applied.changes.push_back(*loss + ". That needs --delete-results");
     for (const std::optional<std::string>& cost : {given_up, unsent}) {
@@ -181,6 +189,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
         fmt::format("{}. Nothing was changed: send those rows first, or give them up with --force", *unsent));
   }
   issue_keys(deployment, next);
+  if (changes_replicas) begin_replica_change(api, replica_count);
   if (!deployment.is_lab()) note_moved_segments(deployment, current, next.campus());
 
   // The answer to its edit was lost, or somebody else made that. Sent again, it only gets its date.
@@ -189,10 +198,12 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
 
   const Committer apply{deployment, api};
   edits.bring_back(next.campus(), apply);
-  NodeState state = in_step ? NodeState::as_in_directory : NodeState::unknown;
+  // Nothing records which of a lab's nodes an interrupted run has told of new replicas.
+  const bool is_known = in_step && !(changes_replicas && deployment.is_lab());
+  NodeState state = is_known ? NodeState::as_in_directory : NodeState::unknown;
   if (std::optional<Campus> faster = commit(apply, edits, next.campus())) {
     // A relay paces a link by its own settings.
-    site.adopt(deployment, Topology(std::move(*faster), next.replica_count()),
+    site.adopt(deployment, Topology(std::move(*faster), former_count),
                std::exchange(state, NodeState::unknown));
     next = Topology(one_version_later(next.campus()), next.replica_count());
     commit_rest(apply, edits.step_to(next.campus()));
@@ -201,7 +212,13 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   applied.to_install = site.adopt(deployment, next, state);
   // Last, so that a repeat can tell that this run did not finish.
   deployment.write_campus(next.campus(), input.text);
-  applied.gateways_behind = await_gateways(api, current, next.campus());
+  ApiClient with_new_replicas(api_addresses(deployment));
+  if (changes_replicas && site.starts_all_nodes(deployment)) {
+    await_replica_change(with_new_replicas, replica_count);
+  } else if (changes_replicas) {
+    applied.replicas_will_join = replicas_are_changing(with_new_replicas, replica_count);
+  }
+  applied.gateways_behind = await_gateways(replica_count == former_count ? api : with_new_replicas, current, next.campus());
   return applied;
 }
 

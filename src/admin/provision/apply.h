@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,12 +31,15 @@ class Site {
 
   // Throws UserError if they cannot run there. Changes nothing.
   virtual void check(const Deployment& deployment, const Topology& next) const = 0;
+  // Whether every new node runs once `adopt` has returned.
+  virtual bool starts_all_nodes(const Deployment& /*deployment*/) const { return false; }
   virtual std::vector<ChangedBundle> adopt(const Deployment& deployment, const Topology& next,
                                            NodeState state) const = 0;
 };
 
 struct ApplyOptions {
   std::filesystem::path campus_file;
+  std::optional<unsigned> replicas;
   bool dry_run = false;
   bool may_delete_results = false;
   bool force = false;  // It may give up readings that a gateway has yet to take, or a sender to send.
@@ -44,6 +48,7 @@ struct ApplyOptions {
 struct Applied {
   std::uint32_t version = 0;
   bool changed = false;
+  bool replicas_will_join = false;
   std::vector<std::string> changes;  // Only in a dry run.
   std::vector<ChangedBundle> to_install;
   std::vector<std::string> gateway_notes;

@@ -223,7 +223,8 @@ unsigned settle_replica_count(const Deployment& deployment, std::optional<unsign
   const unsigned count = deployment.replica_count();
   if (asked && *asked != count) {
     throw UserError(
-        fmt::format("{} was made with --replicas {}, which cannot change", deployment.dir().string(), count));
+        fmt::format("{} has --replicas {}, which {}", deployment.dir().string(), count,
+                    count == 1 ? "cannot change" : "only `grove apply --replicas` can change"));
   }
   return count;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "io/deploy/node_address.h"
+#include "protocol/consensus/quorum.h"
 
 namespace grove::admin {
 
@@ -15,7 +16,10 @@ StatedAddresses::StatedAddresses(Deployment deployment, const Topology& topology
     if (!stated && member.replica != 0 && topology.replica_count() == 1) {
       stated = unused.extract(topology.campus().nodes[collector_node].name);
     }
-    if (!stated) throw UserError(fmt::format(R"("addresses" has no entry for "{}")", member.name));
+    if (!stated) {
+      throw UserError(fmt::format(R"("addresses" has no entry for "{}"{})", member.name,
+                                  member.replica > last_lasting_replica ? ". To have fewer replicas, give --replicas" : ""));
+    }
     const Endpoint& endpoint = endpoints_[member.name] = parse_address(member.name, stated.mapped());
     const unsigned last_port = endpoint.port + (member.replica != 0 ? 1 : 0);
     for (unsigned port = endpoint.port; port <= last_port; ++port) {
@@ -28,8 +32,9 @@ StatedAddresses::StatedAddresses(Deployment deployment, const Topology& topology
     }
   }
   if (!unused.empty()) {
-    throw UserError(
-        fmt::format(R"("addresses" has "{}", which is no relay or replica)", unused.begin()->first));
+    const bool has_next_replica = unused.contains(replica_name(topology.campus(), topology.replica_count() + 1));
+    throw UserError(fmt::format(R"("addresses" has "{}", which is no relay or replica{})", unused.begin()->first,
+                                has_next_replica ? ". To have more replicas, give --replicas" : ""));
   }
 }
 

@@ -24,6 +24,10 @@ void LabSite::check(const Deployment& deployment, const Topology& next) const {
   const Layout trial(deployment, next, stored_layout(deployment).choices());
 }
 
+bool LabSite::starts_all_nodes(const Deployment& deployment) const {
+  return read_choices(deployment).value_or(LabChoices()).hosts.size() <= 1;
+}
+
 std::vector<admin::ChangedBundle> LabSite::adopt(const Deployment& deployment, const Topology& topology,
                                                  NodeState state) const {
   const Layout old = stored_layout(deployment);
@@ -46,6 +50,8 @@ std::vector<admin::ChangedBundle> LabSite::adopt(const Deployment& deployment, c
       node.pid = kept.mapped().pid;
       const bool may_be_stale = changed.contains(node.peer) || state == NodeState::unknown;
       if (may_be_stale) kept.mapped().signal(SIGHUP);
+    } else if (node.pid == 0 && node.peer.role == Peer::Role::replica) {
+      to_start.push_back(&node);  // The run that added it was interrupted.
     }
   }
   for (const auto& [settings, node] : to_stop) stop_nodes({&node, 1});

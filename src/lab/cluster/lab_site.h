@@ -8,6 +8,7 @@ namespace grove::lab {
 class LabSite final : public admin::Site {
  public:
   void check(const Deployment& deployment, const admin::Topology& next) const override;
+  bool starts_all_nodes(const Deployment& deployment) const override;
   std::vector<admin::ChangedBundle> adopt(const Deployment& deployment, const admin::Topology& next,
                                           admin::NodeState state) const override;
 };

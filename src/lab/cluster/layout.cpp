@@ -11,7 +11,7 @@ namespace grove::lab {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Links, {{Links::paced, "paced"}, {Links::kernel, "kernel"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LabChoices, links, hosts, host_index, first_port, data_root, placement,
-                                   wire_numbers)
+                                   wire_numbers, replica_slots)
 
 namespace {
 
@@ -32,9 +32,6 @@ std::string dotted(std::uint32_t address) {
 std::string pair_address(unsigned number, Side side) {
   return dotted(wire_network + 2 * number + (side == Side::listen ? 1 : 0));
 }
-
-// Ports are set aside for at least three replicas, so that a lone one changes no other node's.
-unsigned replica_slots(unsigned replica_count) { return std::max(replica_count, 3U); }
 
 bool port_is_free(unsigned port) {
   const Descriptor probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -58,7 +55,10 @@ Descriptor reserve_port(unsigned port) {
 std::optional<LabChoices> read_choices(const Deployment& deployment) {
   if (!deployment.is_lab()) return std::nullopt;
   return read_json_file(deployment.lab_file(),
-                        [](const nlohmann::json& stored) { return stored.get<LabChoices>(); });
+                        [](nlohmann::json stored) {
+    stored.emplace("replica_slots", 0);
+    return stored.get<LabChoices>();
+  });
 }
 
 void write_choices(const Deployment& deployment, const LabChoices& choices) {
@@ -81,8 +81,12 @@ std::string LabNames::uplink_address(Side side) const {
   return pair_address(max_wires + id % uplink_count, side);
 }
 
-PortBlock find_free_ports(const LabNames& names, unsigned replica_count) {
-  const unsigned ports_per_block = 1 + replica_slots(replica_count);  // The nodes' port, then the APIs'.
+unsigned replica_slots(const LabChoices& choices, unsigned replica_count) {
+  return choices.replica_slots != 0 ? choices.replica_slots : std::max(replica_count, 3U);
+}
+
+PortBlock find_free_ports(const LabNames& names, unsigned replica_slots) {
+  const unsigned ports_per_block = 1 + replica_slots;  // The nodes' port, then the APIs'.
   const unsigned block_count = (first_ephemeral_port - lowest_port) / ports_per_block;
   for (unsigned tried = 0; tried < block_count; ++tried) {
     const unsigned first = lowest_port + (names.id % block_count + tried) % block_count * ports_per_block;
@@ -102,6 +106,10 @@ Layout::Layout(Deployment deployment, Topology topology, LabChoices choices)
       topology_(std::move(topology)),
       choices_(std::move(choices)),
       names_(deployment_) {
+  choices_.replica_slots = replica_slots(choices_, topology_.replica_count());
+  if (topology_.replica_count() > choices_.replica_slots) {
+    throw UserError(fmt::format("an earlier release made this lab, with ports for only {} replicas", choices_.replica_slots));
+  }
   if (many_hosts() && choices_.placement.empty()) {
     choices_.placement = place_relays(topology_.campus(), topology_.replica_count(), choices_.hosts.size());
   }
@@ -126,7 +134,7 @@ unsigned Layout::host_of(const Member& member) const {
 
 // Unique in the campus, and clear of the ports of the APIs.
 unsigned Layout::slot_of(const Member& member) const {
-  const unsigned slots = replica_slots(topology_.replica_count());
+  const unsigned slots = choices_.replica_slots;
   return member.replica != 0 ? slots + member.replica : 2 * slots + member.node;
 }
 

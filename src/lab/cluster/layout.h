@@ -22,6 +22,8 @@ struct LabChoices {
   std::string data_root;
   Placement placement;
   std::map<std::string, unsigned> wire_numbers;  // By key. A number is never given to another wire.
+  // Ports and addresses are set aside for so many replicas. Releases up to 0.9.0 did not record it.
+  unsigned replica_slots = 0;
 
   bool operator==(const LabChoices&) const = default;
 };
@@ -52,8 +54,10 @@ struct PortBlock {
   std::vector<Descriptor> reservations;  // No other lab chooses these ports while they are open.
 };
 
+unsigned replica_slots(const LabChoices& choices, unsigned replica_count);
+
 // A block of free ports below the ephemeral range, the same each time unless they are taken.
-PortBlock find_free_ports(const LabNames& names, unsigned replica_count);
+PortBlock find_free_ports(const LabNames& names, unsigned replica_slots);
 
 // Where everything of a lab is.
 class Layout final : public admin::Addressing {

@@ -11,6 +11,7 @@
 #include "lab/cluster/lab_state.h"
 #include "lab/cluster/uplink.h"
 #include "nodes/api/api_client.h"
+#include "protocol/consensus/quorum.h"
 
 namespace grove::lab {
 namespace {
@@ -227,7 +228,7 @@ Lab Lab::up(const UpOptions& options) {
   const Deployment deployment(options.dir);
   admin::CampusInput input = admin::campus_to_run(deployment, options.campus_file);
   const std::optional<LabChoices> earlier = read_choices(deployment);
-  LabChoices choices = choose(options, earlier.value_or(LabChoices()));
+  LabChoices choices = choose(options, earlier.value_or(LabChoices{.replica_slots = replica_counts.back()}));
   if (choices.hosts.size() > 1 && !deployment.exists()) {
     throw UserError(
         fmt::format("all hosts need the same keys: run `grove init` once, and copy its directory to {} "
@@ -258,7 +259,7 @@ Lab Lab::up(const UpOptions& options) {
   if (!deployment.exists()) admin::create_deployment(deployment, topology, input.text);
   PortBlock ports;
   if (running.empty() && choices.hosts.empty() && !options.first_port) {
-    ports = find_free_ports(LabNames(deployment), topology.replica_count());
+    ports = find_free_ports(LabNames(deployment), replica_slots(choices, topology.replica_count()));
     choices.first_port = ports.first;
   }
   auto state = std::make_unique<State>(Layout(deployment, std::move(topology), std::move(choices)));

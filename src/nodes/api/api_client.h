@@ -51,6 +51,12 @@ class ApiClient {
   GatewayAnswer report_host(SegmentId segment, const HostReport& report);
   // Lets empty replicas begin a log. It does nothing to one that they have.
   void found_log();
+  // POST /v1/replicas. Returns its answer once the wish is committed.
+  nlohmann::json change_replicas(const nlohmann::json& wish);
+  // Returns once the replica of this name leads.
+  void move_lead(const std::string& heir);
+  // For a client of one replica. False if that is not waiting for its peers.
+  bool override_wait();
   // POST /v1/campus as a dry run. Returns its answer.
   nlohmann::json try_edit(const Campus& next_version);
   // Returns the first round of `next_version`, from apply_edit, once that is committed. After a restore,

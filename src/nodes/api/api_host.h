@@ -30,6 +30,8 @@ class ApiHost {
   virtual ClockDoubt clock_doubt() { return {}; }
   virtual std::string backup_trouble() { return {}; }
   virtual ReplicaTimes times() { return {}; }
+  // False if the replica is not waiting for its peers.
+  virtual bool override_wait() { return false; }
   // As for Consensus.
   virtual bool ask_for(const MembershipWish& /*wish*/) { return false; }
   virtual bool pass_lead_to(std::uint32_t /*heir*/) { return false; }

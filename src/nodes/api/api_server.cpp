@@ -32,6 +32,7 @@ class ApiServer::Routes {
 
  private:
   static constexpr std::size_t max_names_bytes = 16 << 20;
+  static constexpr std::size_t max_wish_bytes = 16 << 10;
 
   std::vector<HttpRoute> all_routes() {
     return {
@@ -63,6 +64,9 @@ class ApiServer::Routes {
         {"POST", "/v1/campus", handler(routes::apply), Access::admin, max_entry_bytes},
         {"POST", "/v1/edit-progress", handler(routes::edit_progress), Access::admin, max_names_bytes},
         {"POST", "/v1/found", handler(routes::found), Access::admin},
+        {"POST", "/v1/lead", handler(routes::move_lead), Access::admin},
+        {"POST", "/v1/override", handler(routes::override_wait), Access::admin},
+        {"POST", "/v1/replicas", handler(routes::change_replicas), Access::admin, max_wish_bytes},
         {"POST", "/v1/retire", handler(routes::retire), Access::admin, max_names_bytes},
         // The page holds no data, and asks for the token itself.
         {"GET", "*", page, Access::open},

@@ -45,8 +45,10 @@ double most_arriving_per_s(const Health& health) {
 // Whether this replica knows that readings which reach the collector get into the log, and into its own view.
 bool sees_saving(const ReplicaStatus& replica) {
   const auto storing =
-      std::ranges::count_if(replica.peers, [](const auto& peer) { return peer.connected && peer.has_room; });
-  return replica.leader != 0 && replica.trouble.empty() && 2 * storing >= std::ssize(replica.peers);
+      1 + std::ranges::count_if(replica.peers, [&](const auto& peer) {
+        return peer.connected && peer.has_room && replica.membership.has(peer.id);
+      });
+  return replica.leader != 0 && replica.trouble.empty() && storing >= majority_of(replica.membership.last_voter());
 }
 
 Outage last_outage(const Health& health) {
@@ -202,6 +204,11 @@ void list_replica_problems(const ReplicaStatus& replica, std::vector<std::string
   if (!replica.trouble.empty())
     problems.push_back(fmt::format("Replica {}: {}", replica.id, replica.trouble));
   if (!replica.has_room) problems.push_back(fmt::format("The disk of replica {} is full.", replica.id));
+  if (replica.awaited_by_change != 0) {
+    problems.push_back(fmt::format(
+        "The change from {} to {} replicas waits for replica {}, which is away or has yet to catch up.",
+        replica.membership.former_count, replica.membership.wanted_count, replica.awaited_by_change));
+  }
   for (const ReplicaStatus::PeerStatus& peer : replica.peers) {
     if (!peer.connected) {
       problems.push_back(fmt::format("Replica {} cannot reach replica {}.", replica.id, peer.id));

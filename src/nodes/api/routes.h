@@ -28,6 +28,9 @@ void zones(const Backend& backend, const Request& request, Response& response);
 
 void found(const Backend& backend, const Request& request, Response& response);
 void apply(const Backend& backend, const Request& request, Response& response);
+void change_replicas(const Backend& backend, const Request& request, Response& response);
+void move_lead(const Backend& backend, const Request& request, Response& response);
+void override_wait(const Backend& backend, const Request& request, Response& response);
 void edit_progress(const Backend& backend, const Request& request, Response& response);
 void retire(const Backend& backend, const Request& request, Response& response);
 

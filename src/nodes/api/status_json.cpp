@@ -60,6 +60,9 @@ Json replica_json(const Health& health) {
   }
   for (Json& one : replicas) {
     if (const auto lag = lag_of(health, one["number"])) one["lag_s"] = static_cast<double>(*lag) / second;
+    const auto id = one["number"].get<ReplicaId>();
+    one["votes"] = replica.membership.has(id);
+    one["never_leads"] = replica.membership.keeps_from_leading(id);
   }
   std::ranges::sort(replicas.get_ref<Json::array_t&>(), {},
                     [](const Json& one) { return one["number"].get<ReplicaId>(); });
@@ -69,6 +72,7 @@ Json replica_json(const Health& health) {
           {"leader", replica.leader == 0 ? Json() : Json(replica.leader)},
           {"term", replica.term},
           {"waiting", replica.trouble.empty() ? Json() : Json(replica.trouble)},
+          {"last_index", replica.last_index},
           {"commit_index", replica.commit_index},
           {"applied_index", replica.applied_index},
           {"longest_turns_us", health.longest_turns},

@@ -29,8 +29,14 @@ std::string text_of(const json& value) { return value.is_string() ? value.get<st
 std::string replica_line(const ReplicaReport& report) {
   if (report.status.is_null()) return report.url + "  does not answer";
   const json& replica = report.status["replica"];
-  return fmt::format("{}  replica {}, {} in term {}, release {}{}", report.url, text_of(replica["number"]),
-                     text_of(replica["role"]), text_of(replica["term"]), text_of(replica["release"]),
+  std::string standing;
+  for (const json& one : replica.value("replicas", json::array())) {
+    if (one["number"] != replica["number"]) continue;
+    if (!one.value("votes", true)) standing += ", without a vote";
+    if (one.value("never_leads", false)) standing += ", kept from leading";
+  }
+  return fmt::format("{}  replica {}, {} in term {}, release {}{}{}", report.url, text_of(replica["number"]),
+                     text_of(replica["role"]), text_of(replica["term"]), text_of(replica["release"]), standing,
                      replica["waiting"].is_null() ? "" : ": " + text_of(replica["waiting"]));
 }
 

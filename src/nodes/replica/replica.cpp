@@ -164,6 +164,13 @@ void Replica::reconfigure(const ReplicaSettings& settings) {
   transport_.reconfigure(settings.network);
 }
 
+bool Replica::override_wait() {
+  if (is_lone_ || !consensus_.waits_for_peers()) return false;
+  log_line("the operator has overridden the restart rule");
+  consensus_.override_restart_rule(term_above_any_earlier());
+  return true;
+}
+
 void Replica::found_log() {
   post([this](Collector&, const ReplicaStatus&) { consensus_.found_log(); });
 }
@@ -245,10 +252,7 @@ void Replica::keep_house() {
   // It should have heard the others' clocks before it leads. The first leader even fixes the time of round 0.
   const bool is_new = now < started_at_ + eager_time || !collector_.ledger().campus();
   housekeeping_.set(now + (is_new ? eager_interval : housekeeping_interval));
-  if (consensus_.waits_for_peers() && take_override_request(data_dir_)) {
-    log_line("the operator has overridden the restart rule");
-    consensus_.override_restart_rule(term_above_any_earlier());
-  }
+  if (consensus_.waits_for_peers() && take_override_request(data_dir_)) override_wait();
   if (const std::optional<HistoryId> known = collector_.history_to_outrank()) {
     log_line("an earlier restore or override had a faster clock, so this one begins again after it");
     consensus_.skip_to_term(first_term_of(*known + 1) + 1);  // The first of a history would found a log.

@@ -36,6 +36,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   bool read_barrier(Micros timeout) override;
   void post(std::function<void(Collector&, const ReplicaStatus&)> work) override;
   void found_log() override;
+  bool override_wait() override;
   bool ask_for(const MembershipWish& wish) override { return consensus_.ask_for(wish); }
   bool pass_lead_to(std::uint32_t heir) override { return consensus_.pass_lead_to(heir, EventLoop::now()); }
   const Campus* installed_campus() const override { return first_campus_.get(); }

@@ -102,7 +102,9 @@ void Consensus::handle(Member& from, const replica_message::VoteRequest& request
     // rival's grant.
     tenure_.has_yielded |=
         request.pre_vote && (storage_.last() < request.last || from.link.peer() < settings_.id);
-  } else if (!has_leader && request.pre_vote && request.last < storage_.last()) {
+  } else if (!has_leader && request.last < storage_.last()) {
+    // Not only at a pre-vote: a candidate that has passed one begins term after term without another, and each
+    // would put off the timers of those that could win.
     hasten_election();
   }
   from.link.send(replica_message::Vote{.pre_vote = request.pre_vote, .granted = granted}, now_);

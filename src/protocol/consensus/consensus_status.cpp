@@ -55,7 +55,8 @@ std::string Consensus::what_it_waits_for() const {
     reasons.push_back(fmt::format(
         "waiting for replica {} to answer: a replica cannot tell whether its disk is old until {} others "
         "vouch for it. Start that replica with its own disk. If the disk is gone for good, `grove override` "
-        "on replica {} goes on without it, and loses whatever only it held",
+        "on replica {} goes on without it, and loses whatever only it held. `grove override --all` does that "
+        "on every replica that waits",
         fmt::join(silent, " or "), peers_that_must_vouch(membership_.last_voter()) == 2 ? "two" : "three",
         settings_.id));
   }
