@@ -18,7 +18,8 @@ struct Options {
 
 void run_lead(const Options& options) {
   const bool sets_rule = options.lets_any || !options.kept_from_leading.empty();
-  if (!sets_rule && options.heir.empty()) throw UserError("name the replica that is to lead, or give --never or --any");
+  if (!sets_rule && options.heir.empty())
+    throw UserError("name the replica that is to lead, or give --never or --any");
   ApiClient client(options.cluster.addresses());
   if (sets_rule) client.change_replicas({{"never_lead", options.kept_from_leading}});
   if (options.lets_any) fmt::print("Any replica may lead.\n");
@@ -31,7 +32,8 @@ void run_lead(const Options& options) {
 
 const Command lead([](CLI::App& grove) {
   const auto options = std::make_shared<Options>();
-  CLI::App* command = grove.add_subcommand("lead", "Move the lead to a replica, or keep replicas from leading");
+  CLI::App* command =
+      grove.add_subcommand("lead", "Move the lead to a replica, or keep replicas from leading");
   command->add_option("REPLICA", options->heir, "The replica that is to lead now");
   command
       ->add_option("--never", options->kept_from_leading,

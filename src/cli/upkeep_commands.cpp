@@ -110,7 +110,8 @@ const Command upkeep_commands([](CLI::App& grove) {
               {"override",
                "Make a replica go on without a peer that it waits for or without its own lost disk, or a "
                "lone replica without its damaged entries. Saved readings may be lost.",
-               "REPLICA", "The replica's name", "grove override --all --dir site\n  grove override collector-2 --dir run", nullptr, nullptr,
+               "REPLICA", "The replica's name",
+               "grove override --all --dir site\n  grove override collector-2 --dir run", nullptr, nullptr,
                "Every replica that waits, on whichever machine it runs"},
               [](const Options& options) {
                 if (options.is_for_all) return admin::override_all(Deployment(options.dir));

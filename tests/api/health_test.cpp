@@ -71,6 +71,7 @@ TEST(Absence, NoGatewayIsBlamedWhileNothingCanBeSaved) {
       [](LoopState& state) { state.replica.trouble = "catching up"; },
       [](LoopState& state) {
         state.replica.peers = {{.id = 2, .connected = true, .has_room = false}, {.id = 3}};
+        state.replica.membership = {.count = 3, .former_count = 3, .wanted_count = 3};
       },
       [](LoopState& state) { state.roll_call.await_edit(0); }};
   for (const auto& cause : causes) {

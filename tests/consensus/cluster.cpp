@@ -93,10 +93,11 @@ void Cluster::start(ReplicaId id, LogIndex newest_restorable) {
   replica.paused = false;
   replica.open_reads.clear();
   replica.poll_at = 0;
-  replica.consensus.emplace(
-      ConsensusSettings{
-          .id = id, .replica_count = replica.installed_count, .seed = random_(), .checkpoints = {.interval_bytes = 20'000}},
-      replica, replica.disk);
+  replica.consensus.emplace(ConsensusSettings{.id = id,
+                                              .replica_count = replica.installed_count,
+                                              .seed = random_(),
+                                              .checkpoints = {.interval_bytes = 20'000}},
+                            replica, replica.disk);
   replica.consensus->start(replica, newest_restorable);
 }
 
@@ -197,9 +198,8 @@ void Cluster::deliver_or_empty(ConnectionId connection) try {
 void Cluster::copy_from_peers(Replica& replica) {
   const auto giver = std::ranges::find_if(replicas_, [&](const Replica& peer) {
     return peer.consensus && !peer.consensus->recovering() && !peer.paused &&
-           peer.consensus->membership().has(peer.id) &&
-           peer.disk.flushed >= replica.restored_at && !cuts_.contains({peer.id, replica.id}) &&
-           !cuts_.contains({replica.id, peer.id});
+           peer.consensus->membership().has(peer.id) && peer.disk.flushed >= replica.restored_at &&
+           !cuts_.contains({peer.id, replica.id}) && !cuts_.contains({replica.id, peer.id});
   });
   if (giver == replicas_.end()) return;
   replica.copied_for += millisecond;

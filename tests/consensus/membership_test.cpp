@@ -33,7 +33,8 @@ class Members : public ::testing::Test {
   }
   Consensus& leader() { return *cluster[cluster.leader()].consensus; }
   void move_lead_to(ReplicaId id) {
-    ASSERT_TRUE(comes_true([&] { return cluster.leader() != 0 && leader().pass_lead_to(id, cluster.now()); }));
+    ASSERT_TRUE(
+        comes_true([&] { return cluster.leader() != 0 && leader().pass_lead_to(id, cluster.now()); }));
     ASSERT_TRUE(comes_true([&] { return cluster.leader() == id; }));
     ASSERT_TRUE(makes_progress());
   }
@@ -99,7 +100,8 @@ TEST_F(FiveReplicas, RideOutAPowerCutThatDestroysTheLeader) {
 TEST_F(FiveReplicas, FillTwoEmptyDisksAtOnce) {
   for (const ReplicaId id : {1, 2}) restart(id, {});
   const std::size_t goal = cluster.committed_count() + 100;
-  EXPECT_TRUE(comes_true([&] { return std::min(cluster[1].applied_count, cluster[2].applied_count) > goal; }));
+  EXPECT_TRUE(
+      comes_true([&] { return std::min(cluster[1].applied_count, cluster[2].applied_count) > goal; }));
 }
 
 TEST_F(FiveReplicas, TakeNoOldDiskOnTheWordOfTwo) {
@@ -164,6 +166,15 @@ TEST_F(FiveReplicas, CountNoVoteThatWasLostWithADiskUnknownToTheCandidate) {
   cluster.run(20 * millisecond);
   ASSERT_GT(cluster[4].disk.term(), old_disk.term());
   EXPECT_EQ(cluster[2].consensus->status().role, "candidate");
+}
+
+TEST_F(FiveReplicas, ACandidateThatIsCutOffBeginsNoFurtherTerms) {
+  const Term term = leader().leading_term();
+  ASSERT_TRUE(leader().pass_lead_to(2, cluster.now()));
+  ASSERT_TRUE(comes_true([&] { return cluster[2].disk.term() > term; }));
+  cluster.isolate(2);
+  cluster.run(20 * second);
+  EXPECT_EQ(cluster[2].disk.term(), term + 1);
 }
 
 TEST_F(FromThree, GrowToFiveThatRideOutTheLossOfTwoOfTheFirst) {

@@ -81,7 +81,8 @@ class Operator {
   }
 
   static void keep_from_leading(Consensus& leader, ReplicaId id) {
-    leader.ask_for({.kept_from_leading = id <= last_lasting_replica ? std::vector{id} : std::vector<ReplicaId>()});
+    leader.ask_for(
+        {.kept_from_leading = id <= last_lasting_replica ? std::vector{id} : std::vector<ReplicaId>()});
   }
 
   // A replica that has left keeps its bundle, and so may come back.
@@ -148,7 +149,9 @@ void run_seed(Micros copy_time, std::uint64_t seed) {
   EXPECT_LT(cluster.run_until([&] { return cluster.committed_count() > count + 100; }), 10 * second);
 }
 
-TEST(RandomChanges, LoseNoEntryAndEndWithTheWantedReplicas) { for_each_seed(50, std::bind_front(run_seed, 0)); }
+TEST(RandomChanges, LoseNoEntryAndEndWithTheWantedReplicas) {
+  for_each_seed(50, std::bind_front(run_seed, 0));
+}
 
 TEST(RandomChanges, DoSoWhileReplicasCopyBlocks) { for_each_seed(50, std::bind_front(run_seed, second)); }
 

@@ -39,12 +39,14 @@ void run_seed(Trial trial, std::uint64_t seed) {
 
 class RandomFaults : public ::testing::TestWithParam<Trial> {};
 
-TEST_P(RandomFaults, LoseNoEntryAndEndInProgress) { for_each_seed(150, std::bind_front(run_seed, GetParam())); }
+TEST_P(RandomFaults, LoseNoEntryAndEndInProgress) {
+  for_each_seed(150, std::bind_front(run_seed, GetParam()));
+}
 
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults,
                          ::testing::Values(Trial{3, false}, Trial{4, false}, Trial{4, true},
                                            Trial{3, false, second}, Trial{4, true, second}, Trial{5, false},
- Trial{5, true, second}),
+                                           Trial{5, true, second}),
                          [](const auto& info) {
                            return std::to_string(info.param.replica_count) +
                                   (info.param.one_is_destroyed ? "LessOne" : "") +

@@ -37,7 +37,8 @@ std::vector<Peer> moved_replicas(const Deployment& deployment, const Campus& cur
     };
     const std::string before = address_in(current);
     const std::string after = address_in(next);
-    if (!before.empty() && (!after.empty() || number > next_count) && before != after) moved.push_back(replica_peer(number));
+    if (!before.empty() && (!after.empty() || number > next_count) && before != after)
+      moved.push_back(replica_peer(number));
   }
   return moved;
 }
@@ -167,7 +168,8 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
     check_removed_segments(api, current, next.campus());
     applied.changes = describe_edit(current, next.campus());
     if (replica_count != former_count)
-      applied.changes.push_back(fmt::format("the collector goes from {} to {} replicas", former_count, replica_count));
+      applied.changes.push_back(
+          fmt::format("the collector goes from {} to {} replicas", former_count, replica_count));
     if (!in_step) applied.changes.emplace_back("this directory catches up with the collector's campus");
     if (loss) applied.changes.push_back(*loss + ". That needs --delete-results");
     for (const std::optional<std::string>& cost : {given_up, unsent}) {
@@ -218,7 +220,8 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   } else if (changes_replicas) {
     applied.replicas_will_join = replicas_are_changing(with_new_replicas, replica_count);
   }
-  applied.gateways_behind = await_gateways(replica_count == former_count ? api : with_new_replicas, current, next.campus());
+  applied.gateways_behind =
+      await_gateways(replica_count == former_count ? api : with_new_replicas, current, next.campus());
   return applied;
 }
 

@@ -222,9 +222,8 @@ unsigned settle_replica_count(const Deployment& deployment, std::optional<unsign
   if (!deployment.exists()) return asked.value_or(default_replica_count);
   const unsigned count = deployment.replica_count();
   if (asked && *asked != count) {
-    throw UserError(
-        fmt::format("{} has --replicas {}, which {}", deployment.dir().string(), count,
-                    count == 1 ? "cannot change" : "only `grove apply --replicas` can change"));
+    throw UserError(fmt::format("{} has --replicas {}, which {}", deployment.dir().string(), count,
+                                count == 1 ? "cannot change" : "only `grove apply --replicas` can change"));
   }
   return count;
 }

@@ -17,8 +17,9 @@ StatedAddresses::StatedAddresses(Deployment deployment, const Topology& topology
       stated = unused.extract(topology.campus().nodes[collector_node].name);
     }
     if (!stated) {
-      throw UserError(fmt::format(R"("addresses" has no entry for "{}"{})", member.name,
-                                  member.replica > last_lasting_replica ? ". To have fewer replicas, give --replicas" : ""));
+      throw UserError(fmt::format(
+          R"("addresses" has no entry for "{}"{})", member.name,
+          member.replica > last_lasting_replica ? ". To have fewer replicas, give --replicas" : ""));
     }
     const Endpoint& endpoint = endpoints_[member.name] = parse_address(member.name, stated.mapped());
     const unsigned last_port = endpoint.port + (member.replica != 0 ? 1 : 0);
@@ -32,8 +33,10 @@ StatedAddresses::StatedAddresses(Deployment deployment, const Topology& topology
     }
   }
   if (!unused.empty()) {
-    const bool has_next_replica = unused.contains(replica_name(topology.campus(), topology.replica_count() + 1));
-    throw UserError(fmt::format(R"("addresses" has "{}", which is no relay or replica{})", unused.begin()->first,
+    const bool has_next_replica =
+        unused.contains(replica_name(topology.campus(), topology.replica_count() + 1));
+    throw UserError(fmt::format(R"("addresses" has "{}", which is no relay or replica{})",
+                                unused.begin()->first,
                                 has_next_replica ? ". To have more replicas, give --replicas" : ""));
   }
 }

@@ -30,7 +30,8 @@ Reports ask_those_that_answer(const ApiAddresses& addresses) {
 }
 
 bool has_leader(const Reports& reports) {
-  return std::ranges::any_of(reports, [](const auto& each) { return replica_in(each).at("role") == "leader"; });
+  return std::ranges::any_of(reports,
+                             [](const auto& each) { return replica_in(each).at("role") == "leader"; });
 }
 
 // An overridden replica takes the best log among those that it has heard, so each must have heard all.
@@ -40,7 +41,9 @@ std::string obstacle_in(const Reports& reports) {
     const json& replica = replica_in(report);
     unsigned present = 0;
     for (const json& entry : replica.at("replicas")) {
-      const auto is_it = [&](const auto& other) { return replica_in(other).at("number") == entry.at("number"); };
+      const auto is_it = [&](const auto& other) {
+        return replica_in(other).at("number") == entry.at("number");
+      };
       if (!votes(entry) || std::ranges::none_of(reports, is_it)) continue;
       ++present;
       if (entry.at("connected")) continue;
@@ -49,8 +52,9 @@ std::string obstacle_in(const Reports& reports) {
     }
     const auto count = static_cast<unsigned>(std::ranges::count_if(replica.at("replicas"), votes));
     if (present >= majority_of(count)) continue;
-    return fmt::format("only {} of {} replicas run, and {} must. Start the others, on new machines if need be",
-                       present, count, majority_of(count));
+    return fmt::format(
+        "only {} of {} replicas run, and {} must. Start the others, on new machines if need be", present,
+        count, majority_of(count));
   }
   const auto has_log = [](const auto& each) { return replica_in(each).at("last_index") > log_origin.index; };
   return std::ranges::any_of(reports, has_log) ? "" : "no replica that answers holds a log. Restore a backup";
@@ -88,7 +92,8 @@ std::string override_all(const Deployment& deployment) {
     if (has_leader(ask_those_that_answer(addresses)))
       return done + ", and the collector has a leader. `grove status` says what rounds still wait for.";
   }
-  return done + ". There is no leader yet, and `grove status` says why: empty replicas must copy the results first.";
+  return done +
+         ". There is no leader yet, and `grove status` says why: empty replicas must copy the results first.";
 }
 
 }  // namespace grove::admin

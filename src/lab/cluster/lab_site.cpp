@@ -44,14 +44,15 @@ std::vector<admin::ChangedBundle> LabSite::adopt(const Deployment& deployment, c
   next.read_pids();
   std::vector<NodeProcess*> to_start;
   for (NodeProcess& node : next.nodes) {
-    if (topology.is_new_since(old.topology(), node.peer)) {
+    const std::filesystem::path settings = deployment.settings_file(node.peer);
+    // The run that added a replica may have been interrupted after it had written the new count.
+    const bool was_never_started = node.peer.role == Peer::Role::replica && node.pid == 0 && !to_stop.contains(settings);
+    if (was_never_started || topology.is_new_since(old.topology(), node.peer)) {
       to_start.push_back(&node);
-    } else if (const auto kept = to_stop.extract(deployment.settings_file(node.peer))) {
+    } else if (const auto kept = to_stop.extract(settings)) {
       node.pid = kept.mapped().pid;
       const bool may_be_stale = changed.contains(node.peer) || state == NodeState::unknown;
       if (may_be_stale) kept.mapped().signal(SIGHUP);
-    } else if (node.pid == 0 && node.peer.role == Peer::Role::replica) {
-      to_start.push_back(&node);  // The run that added it was interrupted.
     }
   }
   for (const auto& [settings, node] : to_stop) stop_nodes({&node, 1});

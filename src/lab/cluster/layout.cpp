@@ -54,8 +54,7 @@ Descriptor reserve_port(unsigned port) {
 
 std::optional<LabChoices> read_choices(const Deployment& deployment) {
   if (!deployment.is_lab()) return std::nullopt;
-  return read_json_file(deployment.lab_file(),
-                        [](nlohmann::json stored) {
+  return read_json_file(deployment.lab_file(), [](nlohmann::json stored) {
     stored.emplace("replica_slots", 0);
     return stored.get<LabChoices>();
   });
@@ -108,7 +107,8 @@ Layout::Layout(Deployment deployment, Topology topology, LabChoices choices)
       names_(deployment_) {
   choices_.replica_slots = replica_slots(choices_, topology_.replica_count());
   if (topology_.replica_count() > choices_.replica_slots) {
-    throw UserError(fmt::format("an earlier release made this lab, with ports for only {} replicas", choices_.replica_slots));
+    throw UserError(fmt::format("an earlier release made this lab, with ports for only {} replicas",
+                                choices_.replica_slots));
   }
   if (many_hosts() && choices_.placement.empty()) {
     choices_.placement = place_relays(topology_.campus(), topology_.replica_count(), choices_.hosts.size());

@@ -124,7 +124,8 @@ void ApiClient::found_log() { caller_->fetch({"/v1/found", {}, ""}); }
 
 json ApiClient::change_replicas(const json& wish) {
   prefer_leader();
-  return json::parse(caller_->fetch({"/v1/replicas", {}, wish.dump(-1, ' ', false, json::error_handler_t::replace), long_silence}));
+  return json::parse(caller_->fetch(
+      {"/v1/replicas", {}, wish.dump(-1, ' ', false, json::error_handler_t::replace), long_silence}));
 }
 
 void ApiClient::move_lead(const std::string& heir) {
@@ -132,7 +133,9 @@ void ApiClient::move_lead(const std::string& heir) {
   caller_->fetch({"/v1/lead", {{"to", heir}}, "", long_silence});
 }
 
-bool ApiClient::override_wait() { return json::parse(caller_->fetch({"/v1/override", {}, ""})).at("overridden"); }
+bool ApiClient::override_wait() {
+  return json::parse(caller_->fetch({"/v1/override", {}, ""})).at("overridden");
+}
 
 GatewayAnswer ApiClient::report_host(SegmentId segment, const HostReport& report) {
   Bytes body;

@@ -44,11 +44,11 @@ double most_arriving_per_s(const Health& health) {
 
 // Whether this replica knows that readings which reach the collector get into the log, and into its own view.
 bool sees_saving(const ReplicaStatus& replica) {
-  const auto storing =
-      1 + std::ranges::count_if(replica.peers, [&](const auto& peer) {
-        return peer.connected && peer.has_room && replica.membership.has(peer.id);
-      });
-  return replica.leader != 0 && replica.trouble.empty() && storing >= majority_of(replica.membership.last_voter());
+  const auto storing = 1 + std::ranges::count_if(replica.peers, [&](const auto& peer) {
+                         return peer.connected && peer.has_room && replica.membership.has(peer.id);
+                       });
+  return replica.leader != 0 && replica.trouble.empty() &&
+         storing >= majority_of(replica.membership.last_voter());
 }
 
 Outage last_outage(const Health& health) {

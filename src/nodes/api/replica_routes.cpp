@@ -63,8 +63,8 @@ bool comes_true(const Request& request, Condition condition) {
 void change_replicas(const Backend& backend, const Request& request, Response& response) {
   allow_only(request, {});
   const MembershipWish wish = wish_in(request.body, backend.current_view().campus());
-  const bool is_logged =
-      backend.on_loop([wish, &host = backend.host](Collector&, const ReplicaStatus&) { return host.ask_for(wish); });
+  const bool is_logged = backend.on_loop(
+      [wish, &host = backend.host](Collector&, const ReplicaStatus&) { return host.ask_for(wish); });
   if (!is_logged) throw HttpError(503, "this replica is not the leader, or too few can store the change");
   const Term term = status_of(backend).term;
   ReplicaStatus status;
@@ -73,9 +73,10 @@ void change_replicas(const Backend& backend, const Request& request, Response& r
     require_leading(status.leader == status.id && status.term == term);
     return status.membership_is_committed;
   });
-  const json answer = {{"count", status.membership.last_voter()},
-                       {"changing", status.membership.is_changing()},
-                       {"waits_for", status.awaited_by_change == 0 ? json() : json(status.awaited_by_change)}};
+  const json answer = {
+      {"count", status.membership.last_voter()},
+      {"changing", status.membership.is_changing()},
+      {"waits_for", status.awaited_by_change == 0 ? json() : json(status.awaited_by_change)}};
   response.set_content(answer.dump(), json_type);
 }
 
@@ -99,8 +100,8 @@ void move_lead(const Backend& backend, const Request& request, Response& respons
 
 void override_wait(const Backend& backend, const Request& request, Response& response) {
   allow_only(request, {});
-  const bool has_waited =
-      backend.on_loop([&host = backend.host](Collector&, const ReplicaStatus&) { return host.override_wait(); });
+  const bool has_waited = backend.on_loop(
+      [&host = backend.host](Collector&, const ReplicaStatus&) { return host.override_wait(); });
   response.set_content(json{{"overridden", has_waited}}.dump(), json_type);
 }
 

@@ -36,8 +36,8 @@ std::string replica_line(const ReplicaReport& report) {
     if (one.value("never_leads", false)) standing += ", kept from leading";
   }
   return fmt::format("{}  replica {}, {} in term {}, release {}{}{}", report.url, text_of(replica["number"]),
-                     text_of(replica["role"]), text_of(replica["term"]), text_of(replica["release"]), standing,
-                     replica["waiting"].is_null() ? "" : ": " + text_of(replica["waiting"]));
+                     text_of(replica["role"]), text_of(replica["term"]), text_of(replica["release"]),
+                     standing, replica["waiting"].is_null() ? "" : ": " + text_of(replica["waiting"]));
 }
 
 std::string disk_line(const json& replica) {

@@ -105,9 +105,11 @@ void Consensus::on_link_lost(const Member& member) {
 }
 
 void Consensus::dispatch(Member& from, const replica_message::Message& message) {
+  from.heard_term = message.term;
   note_meeting(from, message.standing.meetings);
   const Membership& theirs = message.standing.membership;
-  if (theirs.is_known() && (!standing_.membership.is_known() || theirs > membership_)) adopt_membership(theirs);
+  if (theirs.is_known() && (!standing_.membership.is_known() || theirs > membership_))
+    adopt_membership(theirs);
   // A peer that is recovering may know a membership of a later term than its own.
   const Term term = std::max(message.term, membership_.since.term);
   if (core_ && term > core_->term()) adopt_term(term);
@@ -214,7 +216,8 @@ bool Consensus::should_step_down() const {
   if (((is_outdone_ && !handover_) || replays_in_vain) &&
       now_ - tenure_.elected_at >= shortest_outdone_tenure)
     return true;
-  if (!storage_.has_room() || applier_->is_stuck() || application_hangs()) return holds_for_majority(can_store, Own::nothing);
+  if (!storage_.has_room() || applier_->is_stuck() || application_hangs())
+    return holds_for_majority(can_store, Own::nothing);
   const auto is_ahead = [&](const Member& member) {
     return member.link.peer_has_room() && member.feed->stored_index() > storage_.synced_index();
   };

@@ -113,6 +113,7 @@ class Consensus final : public Machine, public ReplicatedLog {
     std::optional<Term> led_term;  // If it then led.
     std::uint64_t probe_answered_in_term = 0;
     Bytes bulletin;
+    Term heard_term = 0;
     bool has_answered_leader = false;  // Since a majority last had.
     // What it has said on this connection, and so since its last start.
     std::optional<std::uint64_t> meetings;

@@ -76,7 +76,12 @@ void Consensus::campaign() {
   }
   ++elections_without_leader_;
   delay_election();
-  if (!membership_.has(settings_.id) || is_behind_floor() || applier_->is_stuck() || !applier_->is_whole()) return;
+  if (!membership_.has(settings_.id) || is_behind_floor() || applier_->is_stuck() || !applier_->is_whole())
+    return;
+  // Past its pre-vote, libraft begins the next term without another. With no majority in reach that would
+  // only lengthen the timeouts, so it goes on asking in this term.
+  const auto has_heard = [&](const Member& member) { return member.heard_term == tenure_.term; };
+  if (tenure_.vote_request && !holds_for_majority(has_heard)) return;
   core_->on_synced(storage_.last().index);
   tenure_.has_yielded = false;
   forget_votes();
@@ -103,8 +108,8 @@ void Consensus::handle(Member& from, const replica_message::VoteRequest& request
     tenure_.has_yielded |=
         request.pre_vote && (storage_.last() < request.last || from.link.peer() < settings_.id);
   } else if (!has_leader && request.last < storage_.last()) {
-    // Not only at a pre-vote: a candidate that has passed one begins term after term without another, and each
-    // would put off the timers of those that could win.
+    // Not only at a pre-vote: a candidate that has passed one begins term after term without another, and
+    // each would put off the timers of those that could win.
     hasten_election();
   }
   from.link.send(replica_message::Vote{.pre_vote = request.pre_vote, .granted = granted}, now_);

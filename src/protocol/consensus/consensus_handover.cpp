@@ -21,8 +21,9 @@ bool Consensus::pass_lead_to(ReplicaId heir, Micros now) {
   if (leading_term() == 0) return false;
   if (heir == 0 || !membership_.has(heir)) throw UserError(fmt::format("there is no replica {}", heir));
   if (!membership_.prefers_as_leader(heir)) {
-    throw UserError(fmt::format("replica {} is {}", heir,
-                                membership_.keeps_from_leading(heir) ? "kept from leading" : "joining or leaving"));
+    throw UserError(
+        fmt::format("replica {} is {}", heir,
+                    membership_.keeps_from_leading(heir) ? "kept from leading" : "joining or leaving"));
   }
   if (heir == settings_.id) return true;
   if (handover_ || !find_peer(heir)->link.peer_would_lead()) return false;

@@ -35,7 +35,8 @@ void Consensus::send_probe() {
 // replica first, and says so. From then on a peer's word counts only once it has answered a later probe.
 void Consensus::note_meeting(Member& from, std::uint64_t meetings) {
   if (!from.meetings) ++standing_.meetings;
-  if (std::exchange(from.meetings, meetings) == meetings) return;
+  // Among three, the leader or candidate is itself one of the vouchers.
+  if (std::exchange(from.meetings, meetings) == meetings || members_.size() < last_lasting_replica) return;
   first_fresh_probe_ = probe_number_ + 1;
   probe_wanted_ = true;
 }

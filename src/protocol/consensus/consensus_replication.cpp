@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "base/history_id.h"
 #include "base/assert.h"
+#include "base/history_id.h"
 #include "protocol/consensus/consensus.h"
 
 namespace grove {

@@ -70,13 +70,14 @@ bool Consensus::is_catching_up() const {
 }
 
 bool Consensus::could_lead() const {
-  return !recovering() && !is_catching_up() && !applier_->is_stuck() && storage_.has_room() && !disk_hangs() &&
-         membership_.prefers_as_leader(settings_.id);
+  return !recovering() && !is_catching_up() && !applier_->is_stuck() && storage_.has_room() &&
+         !disk_hangs() && membership_.prefers_as_leader(settings_.id);
 }
 
 std::string Consensus::trouble() const {
   if (recovering() && members_.empty() && !restart_rule_.shows_loss(storage_)) return "starting";
-  if (standing_.membership.is_known() && !membership_.has(settings_.id) && settings_.id > membership_.wanted_count)
+  if (standing_.membership.is_known() && !membership_.has(settings_.id) &&
+      settings_.id > membership_.wanted_count)
     return fmt::format("it is none of the collector's {} replicas, and has no vote", membership_.count);
   if (std::string reason = waits_for_peers() ? what_it_waits_for() : ""; !reason.empty()) return reason;
   if (!storage_.has_room())

@@ -40,7 +40,8 @@ bool RestartRule::vouches(const Answer& answer, const LogStorage& own) const {
 
 bool RestartRule::is_vouched_for(const LogStorage& own, unsigned replica_count) const {
   unsigned vouching = one_peer_waived_ || resumed_term_ != 0 ? 1 : 0;
-  for (const auto& [peer, answer] : answers_) vouching += peer <= replica_count && vouches(answer, own) ? 1 : 0;
+  for (const auto& [peer, answer] : answers_)
+    vouching += peer <= replica_count && vouches(answer, own) ? 1 : 0;
   return vouching >= peers_that_must_vouch(replica_count);
 }
 
@@ -65,7 +66,8 @@ std::optional<RestartRule::Findings> RestartRule::conclude(const LogStorage& own
   if (is_lone() ? shows_loss(own)
                 : !is_vouched_for(own, membership_.count) || !is_vouched_for(own, membership_.former_count))
     return std::nullopt;
-  const Findings findings = sum_up(std::max({own.term(), membership_.since.term, std::exchange(resumed_term_, 0)}));
+  const Findings findings =
+      sum_up(std::max({own.term(), membership_.since.term, std::exchange(resumed_term_, 0)}));
   floor_ = findings.best_log;
   answers_.clear();
   one_peer_waived_ = false;

@@ -10,7 +10,7 @@ from site_steps import open_gate, put
 
 
 def await_answers(site: Cluster, count: int) -> None:
-    wait_until(lambda: site.run("status", check=False).stdout.count(" in term ") == count, "the replicas to answer")
+    wait_until(lambda: site.run("status", check=False).stdout.count(" in term ") == count, "answers")
 
 
 def refusal_of_override(site: Cluster) -> str:

@@ -46,13 +46,14 @@ def test_a_lab_grows_to_five_that_ride_out_two_failures_and_shrinks_again(cluste
     expect_results(site, "collector-1", range(820))
 
 
-def test_a_change_that_is_killed_while_it_waits_can_be_repeated(clusters: Clusters, cleanup: ExitStack) -> None:
+def test_a_change_that_is_killed_while_it_waits_can_be_repeated(clusters: Clusters,
+                                                                cleanup: ExitStack) -> None:
     site = clusters.up()
     save(site, range(10))
     site.fault("kill", "collector-3")
     command = Running(cleanup, site, "apply", site.campus_file, "--replicas", 4)
     wait_until(lambda: "collector-4" in site.nodes(), "the new replica")
-    wait_until(lambda: "4 replicas waits for replica 3" in site.run("status", check=False).stdout, "the status")
+    wait_until(lambda: "4 replicas waits for replica 3" in site.run("status", check=False).stdout, "that")
     command.process.kill()
     site.run("start", "collector-3")
     assert "has 4 replicas" in set_count(site, 4)
@@ -97,10 +98,10 @@ def test_a_replica_is_kept_from_leading_through_a_restart_of_all(clusters: Clust
     site.up()
     wait_until(lambda: site.leader() == "collector-2", "the only one that may lead")
     wait_until(lambda: site.run("status", check=False).stdout.count("kept from leading") == 2, "the status")
-    for words, reason in [(["collector-1"], "kept from leading"), (["collector-4"], "no replica 4"),
-                          (["f1"], "no replica is named"), ([], "name the replica"),
-                          ([f"--never=collector-{number}" for number in (1, 2, 3)], "left to lead")]:
-        assert reason in site.run("lead", *words, check=False).stderr
+    for words, reason in [("collector-1", "kept from leading"), ("collector-4", "no replica 4"),
+                          ("f1", "no replica is named"), ("", "name the replica"),
+                          ("--never collector-1 --never collector-2 --never collector-3", "left to lead")]:
+        assert reason in site.run("lead", *words.split(), check=False).stderr
     admin = {"Authorization": f"Bearer {site.api_token()}"}
     for body in b"", b"[]", b'{"count": -1}', b'{"count": 4294967301}', b'{"never_lead": [3]}', b'{"x": 1}':
         url = site.api_urls()[1] + "/v1/replicas"
@@ -111,6 +112,7 @@ def test_a_replica_is_kept_from_leading_through_a_restart_of_all(clusters: Clust
 
 def test_a_lone_replica_stays_alone(clusters: Clusters) -> None:
     site = clusters.up(None, "--replicas", 1)
-    assert "only between 3, 4 and 5" in site.run("apply", site.campus_file, "--replicas", 3, check=False).stderr
+    refusal = site.run("apply", site.campus_file, "--replicas", 3, check=False).stderr
+    assert "only between 3, 4 and 5" in refusal
     assert "only one replica" in site.run("lead", "--any", check=False).stderr
     assert "collector-1 leads" in site.run("lead", "collector-1").stdout

@@ -19,7 +19,8 @@ def campus_at(*places: int) -> Json:
 
 def node_folders(site: Cluster) -> list[Path]:
     """Those that the bundles have."""
-    units = [unit for file in site.dir.glob("bundles/*.bundle") for unit in json.loads(file.read_text())["units"]]
+    units = [unit for file in site.dir.glob("bundles/*.bundle")
+             for unit in json.loads(file.read_text())["units"]]
     return [site.dir / {"collector": "replicas", "relay": "relays"}[unit["program"]] / unit["instance"]
             for unit in units]
 
