@@ -98,6 +98,9 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
     sender.sensors = std::max(sender.sensors - sender.sensors / 16, partial.cover->sensors.size());
     sender.mark = std::max(sender.mark, partial.rounds.first);
     aside = is_far_ahead(partial.rounds.first, credit) || is_long_overtaken(partial.rounds.end, credit, now);
+  } else if (!aside && input < first_source_input) {
+    // A child that has connected anew sends its backlog before its first mark.
+    aside = is_long_overtaken(partial.rounds.end, credit, now);
   }
   (aside ? aside_ : main_).add(partial, receipt, credit.block_rounds(tempo_));
   if (!aside && (arrivals_.empty() || arrivals_.back().end < partial.rounds.end))
