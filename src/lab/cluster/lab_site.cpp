@@ -46,7 +46,8 @@ std::vector<admin::ChangedBundle> LabSite::adopt(const Deployment& deployment, c
   for (NodeProcess& node : next.nodes) {
     const std::filesystem::path settings = deployment.settings_file(node.peer);
     // The run that added a replica may have been interrupted after it had written the new count.
-    const bool was_never_started = node.peer.role == Peer::Role::replica && node.pid == 0 && !to_stop.contains(settings);
+    const bool was_never_started =
+        node.peer.role == Peer::Role::replica && node.pid == 0 && !to_stop.contains(settings);
     if (was_never_started || topology.is_new_since(old.topology(), node.peer)) {
       to_start.push_back(&node);
     } else if (const auto kept = to_stop.extract(settings)) {
