@@ -64,3 +64,22 @@ timers of the replicas that could have won. It now stays in its term until a maj
 Longer messages moved the draws of the locality simulator, and one seed showed an older fault. A child that had connected anew sent its backlog before its first mark, so its parent did not
 put that aside, and a bystander waited 133 ms in place of 21. That is mended. While the probes above were also sent among three replicas, three other seeds failed: two with a bystander's wait, and one with a
 refused partial under local surveys. They were not traced.
+
+After a later merge, seed 123 met the known wait on a thin tree, for 7.3 s with no fault (branch `members-locality-123`). One round went aside on a link that stood full while the campus had room.
+It got a sixteenth of that link, and all later verdicts of its source waited behind it. Giving such a link's aside lane half of it (branch `members-aside-share`) made that seed pass, but its calm wait rose
+from 2.5 to 3.9 s, and nothing showed a gain. **It is not fixed.** The next merge moved the draws again.
+
+## On real processes
+
+One run on 12 cores of a busy machine: kestrel (24,000 sensors) at half of its bound, with every result checked. The pause is the longest time in which none of the first three replicas' logs grew, polled each millisecond.
+
+| | pause | the command took |
+| --- | --- | --- |
+| no command | 29 and 33 ms | |
+| `grove lead`, five times | 14 to 35 ms | 0.04 to 0.06 s |
+| from three to five, twice | 22 and 27 ms | 1.0 and 0.6 s |
+| from five to three, twice | 82 and 45 ms | 0.6 s |
+
+There was no reset, no resend and no wrong result. The full portfolio was not measured, and its new leader has more to do (see elections.md).
+
+`grove apply --replicas` was also killed at a random moment and repeated, for 25 changes each on paced and on kernel links. Every change ended well.

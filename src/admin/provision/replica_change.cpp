@@ -30,7 +30,7 @@ void ask_until(ApiClient& api, unsigned count, Condition is_met) {
         answer.at("count").get<unsigned>(),
         awaited.is_null()
             ? "no replica that stays can take the lead"
-            : fmt::format("replica {} is away or has yet to catch up", awaited.get<unsigned>())));
+            : fmt::format("replica {} is away or has yet to catch up, as its log will show", awaited.get<unsigned>())));
   }
 }
 
