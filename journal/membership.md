@@ -66,8 +66,9 @@ put that aside, and a bystander waited 133 ms in place of 21. That is mended. Wh
 refused partial under local surveys. They were not traced.
 
 After a later merge, seed 123 met the known wait on a thin tree, for 7.3 s with no fault (branch `members-locality-123`). One round went aside on a link that stood full while the campus had room.
-It got a sixteenth of that link, and all later verdicts of its source waited behind it. Giving such a link's aside lane half of it (branch `members-aside-share`) made that seed pass, but its calm wait rose
-from 2.5 to 3.9 s, and nothing showed a gain. **It is not fixed.** The next merge moved the draws again.
+It got a sixteenth of that link, and all later verdicts of its source waited behind it. Giving the aside lane half of every such link at once (branch `members-aside-share`) left a longest wait of 4.6 s.
+I set that aside, and hoped that the next merge would move the draws. It did not. What is aside now gets half of a full link only after it has waited for a second, and the seed's longest wait is 3.6 s.
+**That is one seed's evidence,** and waits of seconds on such a campus remain.
 
 ## On real processes
 

@@ -10,6 +10,10 @@ namespace {
 constexpr std::size_t max_kept_skips = 256;
 // Bands and extremes take more in memory than they count for in a frame.
 constexpr std::size_t most_memory_per_plain_byte = 4;
+// One link can stand full in a campus that has room. Nothing is left over on it then, and a single round that
+// is aside holds up all later verdicts of its sources. So after this long, what is aside gets half of the link.
+constexpr Micros longest_aside_wait = second;
+constexpr std::int64_t starved_aside_sixteenths = 16;
 
 }  // namespace
 
@@ -141,6 +145,9 @@ void Uplink::send_alone(MeshLink& link, bool is_loaded, Micros now) {
 void Uplink::send_in_step(MeshLink& link, const Credit& credit, Micros now) {
   const Channel& channel = *link.channel;
   const bool is_loaded = credit.is_loaded;
+  const bool starves_aside = queue_.time() >= full_queue && aside_waits_since_ <= now - longest_aside_wait;
+  const std::int64_t light_share = starves_aside ? starved_aside_sixteenths : light_aside_sixteenths;
+  const std::int64_t aside_sixteenths = is_loaded ? loaded_aside_sixteenths : light_share;
   const std::size_t least_room =
       std::min(channel.pacer().bytes_in(credit.framing.quiet_time() / partials_per_quiet_time),
                channel.window_bytes() / 2);
@@ -153,7 +160,7 @@ void Uplink::send_in_step(MeshLink& link, const Credit& credit, Micros now) {
     const std::uint64_t before = channel.accepted_bytes();
     send_merged(link, pays ? *aside : *main, pays, room, is_loaded, now);
     const auto size = static_cast<std::int64_t>(channel.accepted_bytes() - before);
-    owed_aside_ += pays ? -size : size * (is_loaded ? loaded_aside_sixteenths : light_aside_sixteenths) / 16;
+    owed_aside_ += pays ? -size : size * aside_sixteenths / 16;
   }
 }
 
