@@ -74,7 +74,7 @@ be formatted. Live dashboards with `last` never use this cache, so the portfolio
 ## Wrong guesses, and what is left
 
 - The last journal blamed the decoder for the portfolio's 8 s. With the new decoder the p99 was still 2.7 s, and a city's table waited 2.1 s. Each ranking reserved memory for 50,000 rows, though it has 10, so rankings
-  and tables passed one at a time. Later, among 160 exports and rankings, a city's table waited 11.6 s for the exports' memory. Long answers now have three sizes, each with its own. A unit test shows that, and the crowd was not run again.
+  and tables passed one at a time. Later, among 160 exports and rankings, a city's table waited 11.6 s for the exports' memory. Long answers now have three sizes, each with its own. In the same crowd the table then took 62 ms at most, and a site's minute 4 ms at the median and 0.3 s at most.
 - It also blamed the taker's syncs for the slow catch-up. A profile shows the giver's event loop as the busiest thread, with 0.56 s for 489 MB: a third copies, the rest is TLS and the kernel. The taker's loop takes 0.33 s, and its
   writer 0.16 s. Half of `cp` needs a connection and threads of its own for blocks, or two givers at once.
 - The benchmark's history keeps only its last 600 rounds and one day of minutes. With a week of rounds and 13 months of minutes, a ranking has up to seven ranges to read and not two, and those of minutes change each minute. That was not measured.
