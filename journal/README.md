@@ -25,6 +25,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [Convoys: frames, blocks and the allowance, sized together](convoys.md)
 - [One flow control, on what relays measure](measured-load.md)
 - [A link that is slower than stated](slow-links.md)
+- [Slow is a kind of failed](slow-parts.md)
 
 ## Coding and the data path
 
