@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/units.h"
 #include "model/campus/decimal.h"
 
 namespace grove {
@@ -11,6 +12,7 @@ struct CounterState {
   bool has_reading = false;
   Decimal highest;
   Decimal previous;
+  SeriesId series = 0;  // Of the previous reading.
 
   // Returns what the reading adds, with at least its decimals. A held value comes again in every round, and
   // those repeats must not confirm a spike.

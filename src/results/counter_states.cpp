@@ -18,15 +18,20 @@ Decimal take_decimal(ByteReader& in) {
 
 }  // namespace
 
-// Each is stored under the counter's newest series.
-Bytes encode_counter_states(std::span<const CounterState> states, const MeterLayout& layout) {
+Decimal take_reading(CounterState& state, const MeterLayout& layout, SeriesId series, Decimal reading) {
+  if (state.series != series && layout.quantity_of(state.series) != layout.quantity_of(series)) state = {};
+  state.series = series;
+  return state.take(reading, layout.is_held(series));
+}
+
+Bytes encode_counter_states(std::span<const CounterState> states) {
   Bytes bytes;
   ByteWriter out(bytes);
-  for (std::size_t counter = 0; counter < states.size(); ++counter) {
-    if (!states[counter].has_reading) continue;
-    out.number(layout.counters()[counter].back());
-    put_decimal(out, states[counter].highest);
-    put_decimal(out, states[counter].previous);
+  for (const CounterState& state : states) {
+    if (!state.has_reading) continue;
+    out.number(state.series);
+    put_decimal(out, state.highest);
+    put_decimal(out, state.previous);
   }
   return bytes;
 }
@@ -36,7 +41,7 @@ std::vector<CounterState> decode_counter_states(ByteView bytes, const MeterLayou
   for (ByteReader in(bytes); !in.done();) {
     const auto series = in.number<SeriesId>();
     require_format(!layout.series_of_counter(series).empty(), "a stored state is of no counter");
-    states[layout.counter_of(series)] = {true, take_decimal(in), take_decimal(in)};
+    states[layout.counter_of(series)] = {true, take_decimal(in), take_decimal(in), series};
   }
   return states;
 }

@@ -1,5 +1,6 @@
 #include "results/increase_reader.h"
 
+#include "results/counter_states.h"
 #include "results/meter_summaries.h"
 #include "results/series_index.h"
 #include "results/sparse_reader.h"
@@ -168,8 +169,8 @@ class IncreaseReader::Batch {
                                         [](const Run& one) { return one.rounds.end; });
     for (const SparseReader::Cell& cell : cells) {
       if (cell.count != 1) continue;
-      const Decimal rise = replay.next.state.take(scale_of(cell.series).reading(cell.sum),
-                                                  rows_.layout().is_held(cell.series));
+      const Decimal rise = take_reading(replay.next.state, rows_.layout(), cell.series,
+                                        scale_of(cell.series).reading(cell.sum));
       while (run->rounds.end <= cell.round) ++run;
       if (cell.round < run->rounds.first) continue;
       for (const Member& member : replay.members) {

@@ -37,14 +37,17 @@ std::vector<MetricId> quantities_of(const Campus& campus) {
 }
 
 MeterLayout::MeterLayout(const Campus& campus)
-    : circuits_of_(campus.series.size()),
+    : quantity_of_(campus.series.size()),
+      circuits_of_(campus.series.size()),
       counter_of_(campus.series.size(), no_counter),
       most_sensors_(campus.series.size()),
       is_held_(campus.series.size()) {
   static_assert(max_ids * summaries_per_series <= store::in_family(1, 0));
   const std::vector<MetricId> quantities = quantities_of(campus);
+  campus.series.for_each(
+      [&](SeriesId id, const Series& series) { quantity_of_[id] = quantities[series.metric]; });
   add_circuits(campus, quantities);
-  add_counters(campus, quantities);
+  add_counters(campus);
   // The ids that edits have given to one sensor never count in the same round.
   absl::flat_hash_set<std::pair<SeriesId, std::string_view>> retired;
   campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
@@ -77,15 +80,15 @@ void MeterLayout::add_circuits(const Campus& campus, std::span<const MetricId> q
   });
 }
 
-void MeterLayout::add_counters(const Campus& campus, std::span<const MetricId> quantities) {
+void MeterLayout::add_counters(const Campus& campus) {
   std::map<SeriesId, std::string_view> names;
   campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
     if (campus.metric_of(id).kind == MetricKind::counter) names[sensor.series] = campus.lasting_name(id);
   });
-  std::map<std::pair<MetricId, std::string_view>, std::uint32_t> places;
+  std::map<std::string_view, std::uint32_t> places;
   campus.series.for_each([&](SeriesId id, const Series& series) {
     if (campus.metrics[series.metric].kind != MetricKind::counter) return;
-    const auto [found, is_new] = places.try_emplace({quantities[series.metric], names[id]}, counters_.size());
+    const auto [found, is_new] = places.try_emplace(names[id], counters_.size());
     if (is_new) counters_.emplace_back();
     counters_[counter_of_[id] = found->second].push_back(id);
   });

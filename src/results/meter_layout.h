@@ -28,7 +28,7 @@ class MeterLayout {
   // The summary of the smallest circuit that has all of the additive ones among these series.
   std::optional<SeriesId> summary_around(std::span<const SeriesId> series) const;
 
-  // Each counter's series, in order. It has several if edits have regrouped it or redefined its metric.
+  // Each counter's series, in order. It has several if edits have changed its group, hold or metric.
   std::span<const std::vector<SeriesId>> counters() const { return counters_; }
   // The place among those, for a series of a counter.
   std::uint32_t counter_of(SeriesId series) const { return counter_of_[series]; }
@@ -43,6 +43,9 @@ class MeterLayout {
 
   // Whether the metric of this name and unit is additive now, so that its earlier definitions add up too.
   bool is_additive_now(MetricId metric) const { return is_additive_now_[metric]; }
+  // The first metric with the name and unit of the series' own.
+  MetricId quantity_of(SeriesId series) const { return quantity_of_[series]; }
+  // No edit changes this for a series of a counter.
   bool is_held(SeriesId series) const { return is_held_[series]; }
   // The most sensors that can have a reading in one round of the series.
   std::uint32_t most_sensors(SeriesId series) const { return most_sensors_[series]; }
@@ -55,12 +58,13 @@ class MeterLayout {
     return store::in_family(store::summaries_family, series * summaries_per_series + place);
   }
   void add_circuits(const Campus& campus, std::span<const MetricId> quantities);
-  void add_counters(const Campus& campus, std::span<const MetricId> quantities);
+  void add_counters(const Campus& campus);
 
   std::vector<Circuit> circuits_;
   std::vector<std::vector<SeriesId>> counters_;
   std::vector<bool> is_additive_now_;
-  // These four are by series.
+  // These five are by series.
+  std::vector<MetricId> quantity_of_;
   std::vector<std::vector<std::uint32_t>> circuits_of_;
   std::vector<std::uint32_t> counter_of_;
   std::vector<std::uint32_t> most_sensors_;

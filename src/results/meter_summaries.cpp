@@ -46,7 +46,7 @@ class Pass {
         if (const auto made = rises_.extract(summary)) add(summary, made.mapped());
       }
     });
-    return encode_counter_states(states, layout_);
+    return encode_counter_states(states);
   }
 
  private:
@@ -64,7 +64,7 @@ class Pass {
       for (; cell != cells_.end() && cell->series == series; ++cell) {
         // Two sensors that have had one name. Queries find that the readings have no rise, and refuse.
         if (cell->count != 1) continue;
-        Decimal rise = state.take(scale.reading(cell->sum), layout_.is_held(series));
+        Decimal rise = take_reading(state, layout_, series, scale.reading(cell->sum));
         if (rise.scale != scale.scale) {
           const Int128 finer = power_of_ten(rise.scale - scale.scale);
           const Int128 remainder = rise.units % finer * power_of_ten(remainder_scale - rise.scale);

@@ -23,6 +23,8 @@ struct Settings {
   bool per_sensor = true;
   bool are_meters = true;
   int step = 10;  // In hundredths.
+  std::string unit = "kWh";
+  int hold_s = 0;
   std::array<int, places> building{0, 0, 0, 1, 1, 1};
   std::array<int, places> tenant{0, 0, 1, 1, 0, 1};
 
@@ -41,6 +43,8 @@ struct Settings {
     file["links"] = {{{"a", "r"}, {"b", "c"}, {"mbps", 10}}};
     for (const auto& [name, kind] : {std::pair("power", "additive"), {"energy", "counter"}}) {
       file["metrics"].push_back({{"name", name},
+                                 {"unit", unit},
+                                 {"hold_s", hold_s},
                                  {"min", -50},
                                  {"max", 1e9},
                                  {"resolution", step / 100.0},
@@ -392,10 +396,49 @@ TEST(Meters, RepeatsOfAHeldSpikeDoNotConfirmIt) {
   EXPECT_EQ(sum, Decimal{2});
 }
 
+Names increases_by_minute(Site& site) {
+  Names found;
+  for (const Json& row : site.ask({{.sensors = {"energy0"}}, store::minute})) {
+    if (row.at("count") != 0) found.push_back(row.at("increase"));
+  }
+  return found;
+}
+
+TEST(Meters, ACounterThatReturnsToItsFormerUnitCountsNothingTwice) {
+  for (const bool flushes_between : {false, true}) {
+    Site site({});
+    for (const char* next_unit : {"kW h", "kWh", "kWh"}) {
+      site.pass(60, steady(1000));
+      if (flushes_between) site.logged.store().keep_up();
+      site.settings.unit = next_unit;
+      site.edit();
+    }
+    for (int flushes = 0; flushes < 2; ++flushes, site.logged.store().keep_up())
+      EXPECT_THAT(increases_by_minute(site), ElementsAre("5.9", "5.9", "5.9"));
+  }
+}
+
+TEST(Meters, AnEditOfTheHoldChangesNoEarlierIncrease) {
+  // The leap confirms itself, unless it is held.
+  const auto leap = [](const std::string&, Round round) { return round < 30 ? 100 : 5000; };
+  for (const auto& [hold_s, first, second] : {std::tuple(0, "49.0", "0.0"), {600, "0.0", "49.0"}}) {
+    Site site({.hold_s = hold_s});
+    site.pass(60, leap);
+    EXPECT_THAT(increases_by_minute(site), ElementsAre(first));
+    site.settings.hold_s = 600 - hold_s;
+    site.edit();
+    site.pass(60, leap);
+    for (int flushes = 0; flushes < 2; ++flushes, site.logged.store().keep_up())
+      EXPECT_THAT(increases_by_minute(site), ElementsAre(first, second));
+  }
+}
+
 TEST(Meters, DamagedStatesAreRefusedOrSafeToGoOnFrom) {
   const MeterLayout layout(Settings().campus());
-  const Bytes whole =
-      encode_counter_states(std::vector(places, CounterState{true, {-12345, 2}, {7, 30}}), layout);
+  std::vector<CounterState> states;
+  for (const std::vector<SeriesId>& series : layout.counters())
+    states.push_back({true, {-12345, 2}, {7, 30}, series.back()});
+  const Bytes whole = encode_counter_states(states);
   EXPECT_EQ(decode_counter_states(whole, layout).back().highest, (Decimal{-12345, 2}));
   std::mt19937 random(1);
   std::map<bool, int> outcomes;

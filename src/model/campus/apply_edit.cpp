@@ -156,7 +156,7 @@ void merge_sensors(Campus& next, const Campus& current, Campus& edited,
   Numbering numbering(next);
   std::vector<SeriesId> series_ids;
   series_ids.reserve(edited.series.size());
-  const std::vector<std::string_view> sensors = a_sensor_of_each_series(edited);
+  const std::vector<SeriesOwner> sensors = a_sensor_of_each_series(edited);
   edited.series.for_each([&](SeriesId id, const Series& series) {
     series_ids.push_back(numbering.series(metric_ids[series.metric], series.group, sensors[id]));
   });
@@ -167,7 +167,9 @@ void merge_sensors(Campus& next, const Campus& current, Campus& edited,
   const auto is_same_series = [&](SeriesId old_id, SeriesId new_id) {
     const Series& old = next.series[old_id];
     const Series& now = next.series[new_id];
-    return old_id == new_id || (old.metric == now.metric && forms.first(old.group) == now.group);
+    return old_id == new_id ||
+           (old.metric == now.metric && next.metrics[now.metric].kind != MetricKind::counter &&
+            forms.first(old.group) == now.group);
   };
   const std::vector<std::optional<SensorId>> ids = ids_in_service(current, edited, segment_ids);
   std::vector<SensorId> newcomers;

@@ -285,7 +285,7 @@ class CampusBuilder {
     if (campus_.metrics[metric].per_sensor && group.try_emplace(sensor_tag, name).first->second != name) {
       subject.fail(R"(with "per_sensor", the tag "sensor" in "group_by" must be its name: rename that tag)");
     }
-    return numbering_.series(metric, group, name);
+    return numbering_.series(metric, group, {name});
   }
 
   Tags group_of(const Tags& own_tags, const Segment& segment, const Subject& subject) const {

@@ -22,18 +22,19 @@ void require_storable_size(std::size_t bytes) {
 }  // namespace
 
 Numbering::Numbering(Campus& campus) : campus_(campus) {
-  const std::vector<std::string_view> sensors = a_sensor_of_each_series(campus);
+  const std::vector<SeriesOwner> sensors = a_sensor_of_each_series(campus);
   campus.series.for_each([&](SeriesId id, const Series& series) {
     series_.try_emplace(key_of(series.metric, series.group, sensors[id]), id);
   });
   for (const Tags& tags : campus.tag_sets) tag_sets_.try_emplace(tags, tag_sets_.size());
 }
 
-Numbering::SeriesKey Numbering::key_of(MetricId metric, const Tags& group, std::string_view sensor) const {
-  return {metric, group, campus_.metrics[metric].kind == MetricKind::counter ? normalized(sensor) : ""};
+Numbering::SeriesKey Numbering::key_of(MetricId metric, const Tags& group, SeriesOwner sensor) const {
+  if (campus_.metrics[metric].kind != MetricKind::counter) return {metric, group, "", false};
+  return {metric, group, normalized(sensor.name), sensor.is_held};
 }
 
-SeriesId Numbering::series(MetricId metric, const Tags& group, std::string_view sensor) {
+SeriesId Numbering::series(MetricId metric, const Tags& group, SeriesOwner sensor) {
   const auto [entry, added] = series_.try_emplace(key_of(metric, group, sensor), campus_.series.size());
   if (added) {
     require_at_most(++series_count_, max_series, "series");
@@ -57,10 +58,11 @@ std::uint32_t Numbering::tag_set(const Tags& tags) {
   return entry->second;
 }
 
-std::vector<std::string_view> a_sensor_of_each_series(const Campus& campus) {
-  std::vector<std::string_view> names(campus.series.size());
-  campus.sensors.for_each([&](SensorId, const Sensor& sensor) { names[sensor.series] = sensor.name; });
-  return names;
+std::vector<SeriesOwner> a_sensor_of_each_series(const Campus& campus) {
+  std::vector<SeriesOwner> owners(campus.series.size());
+  campus.sensors.for_each(
+      [&](SensorId, const Sensor& sensor) { owners[sensor.series] = {sensor.name, sensor.hold != 0}; });
+  return owners;
 }
 
 void append_sensors(Campus& campus, const Sensor& sensor, std::size_t first, std::size_t count) {

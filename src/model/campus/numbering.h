@@ -12,19 +12,25 @@ namespace grove {
 
 inline constexpr std::size_t max_stored_campus_bytes = std::size_t{255} << 20;
 
+// What tells apart the series of a counter that have the same group. The rules for rises differ for held
+// values, so a sensor that gains or loses its hold gets another series, and its earlier rises stand.
+struct SeriesOwner {
+  std::string_view name;
+  bool is_held = false;
+};
+
 // Gives ids to series and tag sets, appending to the campus those that it lacks.
 class Numbering {
  public:
   explicit Numbering(Campus& campus);
 
-  // The name of one of its sensors tells a counter's series apart.
-  SeriesId series(MetricId metric, const Tags& group, std::string_view sensor);
+  SeriesId series(MetricId metric, const Tags& group, SeriesOwner sensor);
   std::uint32_t tag_set(const Tags& tags);
 
  private:
-  using SeriesKey = std::tuple<MetricId, Tags, std::string>;
+  using SeriesKey = std::tuple<MetricId, Tags, std::string, bool>;
 
-  SeriesKey key_of(MetricId metric, const Tags& group, std::string_view sensor) const;
+  SeriesKey key_of(MetricId metric, const Tags& group, SeriesOwner sensor) const;
   void count_bytes(const Tags& tags);
 
   Campus& campus_;
@@ -35,8 +41,8 @@ class Numbering {
   std::map<Tags, std::uint32_t> tag_sets_;
 };
 
-// By series, the name of one of its sensors.
-std::vector<std::string_view> a_sensor_of_each_series(const Campus& campus);
+// By series, one of its sensors.
+std::vector<SeriesOwner> a_sensor_of_each_series(const Campus& campus);
 
 // Appends `count` sensors like this one, with numbers from `first` on after its name, or with 0 just this
 // one.
