@@ -63,11 +63,12 @@ Still slow: a demand that is longer than a round reads every interval of every s
 `tests/results/meters_test.cpp` ran 400 seeds of both random tests before the first landing, and 250 after the speed-ups, with no failure. They move meters, change tenants and resolutions, restart, and drop rounds or minutes.
 Its first tenants were by chance the same sets as its floors, so a peak that should have been refused was answered, and rightly. The tenants now cut across the floors.
 
-## Two wrong increases that a second reader found
+## Three wrong increases that a second reader found
 
-Both came from reading the code for state that an edit changes in place, and both showed on real processes. Random queries with time zones, tenants, a restore and retention found nothing.
+All came from reading the code for state that an edit changes in place, and all showed on real processes. Random queries with time zones, tenants, a restore and retention found nothing.
 
 - **A counter that came back.** A counter was a sensor within one metric's name and unit. After kWh, MWh and kWh again, it went on from its old highest, and counted the time in MWh once more: 60 in place of 27.
   A move to another metric and back did the same. A counter is now the sensor in all of its metrics, and starts anew at each change. Converting the highest would save one rise, but fails for units that do not convert.
 - **An edit of `hold_s` changed final rows,** from 147 to 0, as long as their rises were not stored yet. Whether a series was held came from the newest campus.
   Treating every counter as held would break the rule that a second high reading confirms a spike, and keeping former holds would change the stored campus. So a counter's sensor now gets another series when it gains or loses its hold.
+- **A new meter with a former spelling.** After `a` became `A`, a new meter `a` got the old series of `a`, and so its highest reading: 4,050 in place of 39. Series went by the name, and counters by the lasting name. Both now go by the lasting name.

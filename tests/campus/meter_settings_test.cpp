@@ -44,6 +44,19 @@ TEST(MeterSettings, EachCounterKeepsItsOwnSeriesThroughEdits) {
   EXPECT_EQ(in_service, (std::map<std::string, SeriesId>{{"m.0", 0}, {"m.1", 1}, {"main", 2}, {"m.2", 3}}));
 }
 
+TEST(MeterSettings, ANewMeterTakesNoSeriesFromOneThatHadItsSpelling) {
+  const std::string text = with(R"("kind": "counter")");
+  const auto edited = [&](const Campus& campus, std::string_view names) {
+    return apply_edit(campus, parse_campus(replaced(text, R"("main")", names)));
+  };
+  const Campus respelt = edited(parse_campus(text), R"("Main")");
+  const std::string_view both = R"("Main", "metric": "energy"}, {"name": "main")";
+  const Campus added = edited(respelt, both);
+  const SeriesId own = added.sensors.back().series;
+  EXPECT_EQ(std::ranges::count(added.sensors, own, &Sensor::series), 1);
+  EXPECT_EQ(edited(added, both).sensors.size(), added.sensors.size());
+}
+
 TEST(MeterSettings, TheyAreWrittenAndStored) {
   const std::string written = to_json(read_campus_file(with(R"("kind": "counter", "per_sensor": true)")));
   const Metric metric = decode_numbered(encode_numbered(parse_campus(written))).metrics[0];

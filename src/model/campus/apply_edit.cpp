@@ -156,10 +156,16 @@ void merge_sensors(Campus& next, const Campus& current, Campus& edited,
   Numbering numbering(next);
   std::vector<SeriesId> series_ids;
   series_ids.reserve(edited.series.size());
-  const std::vector<SeriesOwner> sensors = a_sensor_of_each_series(edited);
-  edited.series.for_each([&](SeriesId id, const Series& series) {
-    series_ids.push_back(numbering.series(metric_ids[series.metric], series.group, sensors[id]));
-  });
+  const auto is_counter = [&](const Series& written) {
+    return edited.metrics[written.metric].kind == MetricKind::counter;
+  };
+  const auto series_of = [&](const Series& written, SeriesOwner owner) {
+    return numbering.series(metric_ids[written.metric], written.group, owner);
+  };
+  // A counter's series goes by its sensor's lasting name, which a newcomer gets only at the end.
+  for (const Series& series : edited.series)
+    series_ids.push_back(is_counter(series) ? 0 : series_of(series, {}));
+  std::vector<std::pair<SensorId, const Series*>> new_counters;
   for (Sensor& sensor : next.sensors) {
     if (!sensor.retired()) sensor.retired_in = next.version;
   }
@@ -174,10 +180,13 @@ void merge_sensors(Campus& next, const Campus& current, Campus& edited,
   const std::vector<std::optional<SensorId>> ids = ids_in_service(current, edited, segment_ids);
   std::vector<SensorId> newcomers;
   for (std::size_t place = 0; Sensor & sensor : edited.sensors) {
+    const Series& written = edited.series[sensor.series];
     sensor.series = series_ids[sensor.series];
     sensor.segment = segment_ids[sensor.segment];
     sensor.own_tags = numbering.tag_set(edited.tag_sets[sensor.own_tags]);
     const std::optional<SensorId> id = ids[place++];
+    if (id && is_counter(written))
+      sensor.series = series_of(written, {current.lasting_name(*id), sensor.hold != 0});
     // In the Unicode form that its source's digest covers, and that ties its ids together.
     if (id) sensor.name = current.sensors[*id].name;
     if (id && is_same_series(current.sensors[*id].series, sensor.series) &&
@@ -188,6 +197,7 @@ void merge_sensors(Campus& next, const Campus& current, Campus& edited,
     } else {
       const auto new_id = static_cast<SensorId>(next.sensors.size());
       if (!id) newcomers.push_back(new_id);
+      if (!id && is_counter(written)) new_counters.emplace_back(new_id, &written);
       if (id && current.lasting_names.contains(*id))
         next.lasting_names.emplace(new_id, current.lasting_name(*id));
       sensor.added_in = next.version;
@@ -195,6 +205,8 @@ void merge_sensors(Campus& next, const Campus& current, Campus& edited,
     }
   }
   tie_to_departed(next, current, std::move(newcomers));
+  for (const auto& [id, written] : new_counters)
+    next.sensors[id].series = series_of(*written, {next.lasting_name(id), next.sensors[id].hold != 0});
   count_sensors_in_service(next);
 }
 

@@ -6,7 +6,6 @@
 
 #include "base/errors.h"
 #include "model/campus/limits.h"
-#include "model/campus/names.h"
 
 namespace grove {
 namespace {
@@ -17,6 +16,14 @@ void require_storable_size(std::size_t bytes) {
       fmt::format("the campus takes over {} MiB when it is stored, with each series' tags spelt out: "
                   "use shorter names and tags, or fewer in \"group_by\"",
                   max_stored_campus_bytes >> 20));
+}
+
+std::vector<SeriesOwner> a_sensor_of_each_series(const Campus& campus) {
+  std::vector<SeriesOwner> owners(campus.series.size());
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    owners[sensor.series] = {campus.lasting_name(id), sensor.hold != 0};
+  });
+  return owners;
 }
 
 }  // namespace
@@ -31,7 +38,7 @@ Numbering::Numbering(Campus& campus) : campus_(campus) {
 
 Numbering::SeriesKey Numbering::key_of(MetricId metric, const Tags& group, SeriesOwner sensor) const {
   if (campus_.metrics[metric].kind != MetricKind::counter) return {metric, group, "", false};
-  return {metric, group, normalized(sensor.name), sensor.is_held};
+  return {metric, group, std::string(sensor.name), sensor.is_held};
 }
 
 SeriesId Numbering::series(MetricId metric, const Tags& group, SeriesOwner sensor) {
@@ -56,13 +63,6 @@ std::uint32_t Numbering::tag_set(const Tags& tags) {
   const auto [entry, added] = tag_sets_.try_emplace(tags, campus_.tag_sets.size());
   if (added) campus_.tag_sets.push_back(tags);
   return entry->second;
-}
-
-std::vector<SeriesOwner> a_sensor_of_each_series(const Campus& campus) {
-  std::vector<SeriesOwner> owners(campus.series.size());
-  campus.sensors.for_each(
-      [&](SensorId, const Sensor& sensor) { owners[sensor.series] = {sensor.name, sensor.hold != 0}; });
-  return owners;
 }
 
 void append_sensors(Campus& campus, const Sensor& sensor, std::size_t first, std::size_t count) {

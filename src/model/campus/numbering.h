@@ -15,7 +15,7 @@ inline constexpr std::size_t max_stored_campus_bytes = std::size_t{255} << 20;
 // What tells apart the series of a counter that have the same group. The rules for rises differ for held
 // values, so a sensor that gains or loses its hold gets another series, and its earlier rises stand.
 struct SeriesOwner {
-  std::string_view name;
+  std::string_view name;  // The lasting one.
   bool is_held = false;
 };
 
@@ -40,9 +40,6 @@ class Numbering {
   std::map<SeriesKey, SeriesId> series_;
   std::map<Tags, std::uint32_t> tag_sets_;
 };
-
-// By series, one of its sensors.
-std::vector<SeriesOwner> a_sensor_of_each_series(const Campus& campus);
 
 // Appends `count` sensors like this one, with numbers from `first` on after its name, or with 0 just this
 // one.
