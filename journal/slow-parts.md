@@ -33,7 +33,7 @@ The shared scripts ran on machines that are namespaces, at load averages of 80 t
 | The serving host's syncs take 2 s. | worst answer | 7.8 s | 0.01 to 0.16 s | 3 |
 | The standby's do. | worst answer | 7.9 s | 0.01 to 0.20 s | 3 |
 
-A starved leader was tried only in the simulator. The first 10 to 15 s are as bad as before, and a slow serving host's handover held one write for 11.7 s.
+A leader that ran for 2 ms in 250 also gave way and was named, in one run. The first 10 to 15 s are as bad as before, and a slow serving host's handover held one write for 11.7 s.
 
 ## It holds still
 

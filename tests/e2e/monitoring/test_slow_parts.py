@@ -44,7 +44,7 @@ def test_a_leader_with_a_slow_disk(cleanup: ExitStack, clusters: Clusters) -> No
     number = slow.removeprefix("collector-")
     url = site.api_urls()[int(number) - 1]
     with ExitStack() as fault:
-        tamper(fault, site.nodes()[slow]["pid"], "fsync,fdatasync", "delay_exit=1500000", "-o", os.devnull)
+        tamper(fault, site.nodes()[slow]["pid"], "fsync,fdatasync", "delay_exit=1000000", "-o", os.devnull)
         expected = {"kind": "replica", "name": number, "cause": "disk", "passed_over": True}
         under_load(gateway, lambda: slow_part(site, number) == expected and site.leader() != slow,
                    "it to give way")
@@ -58,7 +58,7 @@ def test_a_leader_with_a_slow_disk(cleanup: ExitStack, clusters: Clusters) -> No
 
         under_load(gateway, leaders_metrics, "the metrics")
     under_load(gateway, lambda: not slow_part(site, number), "it to be well")
-    wait_until(lambda: metric(get_text(f"{url}/metrics"), "grove_sync_seconds_total") > 3 * 1.5, "its syncs")
+    wait_until(lambda: metric(get_text(f"{url}/metrics"), "grove_sync_seconds_total") > 3, "its syncs")
     assert_each_saved_reading_counts_once(site, gateway)
 
 
@@ -66,7 +66,7 @@ def test_a_relay_that_is_short_of_processor_time(cleanup: ExitStack, clusters: C
     site = clusters.up({**small_campus(), "round_ms": 100, "grace_s": 1}, "--replicas", 1)
     gateway = host(cleanup, site, "first", "bus1").ready()
     with ExitStack() as fault:
-        tamper(fault, site.nodes()["f1"]["pid"], "epoll_pwait2", "delay_exit=700000", "-o", os.devnull)
+        tamper(fault, site.nodes()["f1"]["pid"], "epoll_pwait2", "delay_exit=400000", "-o", os.devnull)
         expected = {"kind": "relay", "name": "f1", "cause": "processor", "passed_over": True}
         under_load(gateway, lambda: slow_part(site, "f1") == expected, "it to be passed over")
         words = "Relay f1 is slow: it gets too little processor time", "bus1 from f1 to f2"
