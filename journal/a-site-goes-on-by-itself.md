@@ -25,6 +25,8 @@ The roster model checks these in 7.5 million states, and catches the three plant
 - An heir that had been told to leave took itself for the gateway's last host, and ended all holds, though the giver was only restarting: 1 seed in 4,500.
 - A retired journal's giver came back first. It became the only member, and stopped with "this spool is older": 1 seed in 36,000. A primary whose copy is behind the log now leaves a journal that holds no rounds.
   That also ends the stall of seeds 24267 and 2000084189, in which every copy had gone back.
+- A primary asked the keeper to drop its partner, which had been told to leave, and then signed over to that very partner. The request was granted, the heir left, and the giver waited for it: 1 seed in 20,000.
+  A host that is leaving or has no room now accepts nothing.
 
 **Costs.** One of two members now waits for the keeper's answer when it stops, and for a second if none comes. I began with 0.5 s, but a host whose relay is down asks the API only after about that long.
 One test had counted on a stop being quicker than a round, and now waits for what it needs.

@@ -65,6 +65,14 @@ TEST_P(SignOver, NothingIsSignedWhileTheKeeperAnswers) {
   EXPECT_FALSE(giver->has_signed_over_to(*heir));
 }
 
+TEST_P(SignOver, NorToAHostThatIsLeaving) {
+  heir->journal()->leave();
+  pass(second);
+  giver->stop_in_order();
+  pass(4 * second);
+  EXPECT_FALSE(giver->has_signed_over_to(*heir));
+}
+
 TEST_P(SignOver, TheRightEndsAtTheHeirsRestart) {
   stop_giver();
   ASSERT_TRUE(commits(*heir));

@@ -250,6 +250,23 @@ TEST_F(GateTest, ANewGatewayGetsNoRoundThatANewerBackupMayHaveAsFinal) {
   }
 }
 
+// This pins a known issue. The status should name what rounds wait for.
+TEST_F(GateTest, KnownIssueRoundsWaitForAnEditIfAGatewayHasSpokenOnlyThroughAnEmptySegment) {
+  edit([](Campus& next) {
+    next.segments.push_back(next.segments[1]);
+    next.segments.back().name = "empty";
+    next.segments.back().sensors.clear();
+  });
+  restore(checkpoint());
+  upper.tell();
+  ASSERT_TRUE(restart(2, ledger.campus()->segments.size() - 1).is_unsure);
+  retire_unheard();
+  EXPECT_TRUE(ledger.seats().awaits_gateways());
+  EXPECT_TRUE(unheard().empty());
+  edit([](Campus&) {});
+  EXPECT_FALSE(ledger.seats().awaits_gateways());
+}
+
 // This pins a known issue. The journal's other sensors should deliver, and rounds should then go on.
 TEST_F(GateTest, KnownIssueALateGatewayMakesRoundsWaitWhileABindingSenderHasOneOfItsSensors) {
   PlainJournal lower(*this, 2, 1);

@@ -119,10 +119,12 @@ Micros SiteHost::poll(Micros now) {
 // A loss for lack of a sync needs two more faults at just that moment, so this looks at the disks.
 void SiteHost::check_commit() {
   most_synced_ = std::max(most_synced_, disk.synced_index());
+  if (journal_->is_current()) heir_.clear();
+  if (disk.promises().signature) heir_ = disk.promises().signature->heir;
   const journal::Copy& copy = journal_->copy();
   for (const SiteHost& other : site_.hosts) {
-    if (journal_->is_serving() && copy.roster().has(other.name()) &&
-        !(journal_->goes_on_alone() && &other != this) && other.most_synced_ < copy.committed_index())
+    if (journal_->is_serving() && copy.roster().has(other.name()) && other.heir_ != name() &&
+        other.most_synced_ < copy.committed_index())
       throw Violation("a record is committed before a member has synced it");
   }
 }

@@ -78,6 +78,7 @@ class SiteHost final : public Machine {
   Micros chores_at_ = 0;
   Micros syncs_until_ = 0;  // Readings wait for a slow disk.
   Micros stops_by_ = never;
+  std::string heir_;          // Whom a signature on any of its disks has named since it was last current.
   LogIndex most_synced_ = 0;  // On any of its disks.
 };
 

@@ -242,7 +242,8 @@ void Journal::review_standing(Micros now) {
     if (copy_.signature()) copy_.set_signature(std::nullopt);
     standing_.on_caught_up();
   }
-  sign_over_.review(standing_.is_current(), primary_.has_value(), now);
+  const bool is_willing = has_room_ && !is_leaving_ && intent_.tenure != Tenure::going;
+  sign_over_.review(standing_.is_current(), primary_.has_value(), is_willing, now);
   standing_.review(now - started_at_, history_);
   if (sign_over_.has_withdrawn()) follower_.reset();
   // The next term waits for the partner again, which only then can become current.

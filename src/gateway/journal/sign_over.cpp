@@ -30,12 +30,13 @@ void SignOver::hear(const HostName& sender, const Status& status, bool is_curren
   goes_on_alone_ = true;
 }
 
-void SignOver::review(bool is_current, bool is_primary, Micros now) {
+void SignOver::review(bool is_current, bool is_primary, bool is_willing, Micros now) {
   goes_on_alone_ &= is_current;
   const Status* const other = status_of_partner();
   // If it lacked any of the giver's records, it could not become current after a restart.
-  accepts_ = !is_stopping_ && is_current && other != nullptr && other->stance.signing == Signing::offers &&
-             copy_.outline().holds(other->last) && copy_.synced_index() >= other->last.index;
+  accepts_ = is_willing && !is_stopping_ && is_current && other != nullptr &&
+             other->stance.signing == Signing::offers && copy_.outline().holds(other->last) &&
+             copy_.synced_index() >= other->last.index;
   if (!is_stopping_ || is_finished_) return;
   stopping_since_ = std::min(stopping_since_, now);
 

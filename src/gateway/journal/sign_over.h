@@ -36,8 +36,9 @@ class SignOver {
 
   // Call it for each status, since the giver may be gone by the next poll.
   void hear(const HostName& sender, const Status& status, bool is_current);
-  // Call it at every poll.
-  void review(bool is_current, bool is_primary, Micros now);
+  // Call it at every poll. It is not `willing` if it is leaving or has no room. Its partner then asks the
+  // keeper to drop it, and would have signed over to a host that may be gone.
+  void review(bool is_current, bool is_primary, bool is_willing, Micros now);
   void describe(Stance& own) const;
   // The heir, if it is to be asked for. A request from before the signing may have left the giver as the only
   // member.
