@@ -23,4 +23,4 @@ plant_in_consensus(old_disk_trusts_its_members consensus.cpp
                    *OldDisk:*ADiskFromBeforeTheChange*)
 plant_in_consensus(change_waits_for_nobody consensus_membership.cpp
                    "has_committed_membership() && awaited_by_change() == 0" "true"
-                   RandomChanges.*)
+                   FromThree.A*)

@@ -196,10 +196,10 @@ void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
     demand(may_be_credible(start), "a sensor is locked out of the present", start, id);
     if (start >= before[id].spoken_until) continue;
     // After an edit of its metric, a new id may take the rounds that no former one has spoken for.
+    const SeriesId series = campus_->sensors[id].series;
+    const Round complete = series < complete_below_.size() ? complete_below_[series] : final_below_;
     if (before[id].holder == 0 && campus_->sensors[id].added_in > 1) {
-      const SeriesId series = campus_->sensors[id].series;
-      demand(start >= (series < complete_below_.size() ? complete_below_[series] : final_below_),
-             "a new id gets rounds that are complete", start, id);
+      demand(start >= complete, "a new id gets rounds that are complete", start, id);
       for (SensorId former = 0; former < id; ++former) {
         demand(campus_->sensors[former].name != campus_->sensors[id].name || before[former].holder == 0 ||
                    start >= before[former].spoken_until,
@@ -207,7 +207,10 @@ void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
       }
       continue;
     }
-    demand(start >= unbroken_end_, "a sensor gets rounds again that may be complete", start, id);
+    // Where the campus goes by the clock, a sensor that was ahead of it starts at the present again.
+    const Round kept =
+        roll_.goes_by_clock() ? std::max(complete, std::min(unbroken_end_, clock_round_)) : unbroken_end_;
+    demand(start >= kept, "a sensor gets rounds again that may be complete", start, id);
   }
 }
 

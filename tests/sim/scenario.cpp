@@ -60,7 +60,13 @@ void demand_calm_progress(World& world) {
     return world.leader() != nullptr &&
            std::ranges::all_of(world.replicas, &ReplicaNode::has_applied_its_log);
   });
-  const std::uint64_t first_tick = world.workload.tick_at(world.network.now()) + 1;
+  // An edit's sensors may begin ahead of the workload, within the bounds that the auditor has checked.
+  const Ledger& ledger = world.leader()->collector().ledger();
+  const Round edited_in = ledger.effective_round(ledger.campus()->version);
+  const auto next_tick = [&] { return world.workload.tick_at(world.network.now()) + 1; };
+  while (world.workload.round_of_tick(next_tick()) < edited_in)
+    world.network.run_until(world.network.now() + 50 * millisecond);
+  const std::uint64_t first_tick = next_tick();
   const std::size_t first_client = world.clients.size();
   const Round end = world.workload.round_of_tick(first_tick + calm_ticks - 1) + 1;
   // A gap among their rounds may take them past the clock, just when the campus has begun to go by it.
