@@ -55,7 +55,7 @@ The first random runs caught none of the subtle planted bugs in 200 seeds. Singl
 | Two vouch for five | 1 of 10 batches of 100 seeds | caught |
 | A lost vote or acknowledgment counts | 1 of 9 batches | caught |
 | A recovering replica keeps its own membership | not in 900 seeds | caught |
-| A change waits for nobody | within 50 seeds | caught |
+| A change waits for nobody | within 100 seeds in two builds, and not in 200 in the last | caught |
 | Two replicas leave in one step | not in 900 seeds. It needs two cuts within one tick. | none |
 
 Three seeds were slow and not wrong, by 6 to 38 s. A candidate that has passed its pre-vote and then lost its majority began term after term. Each doubled everybody's timeout, and put off the
@@ -69,6 +69,9 @@ After a later merge, seed 123 met the known wait on a thin tree, for 7.3 s with 
 It got a sixteenth of that link, and all later verdicts of its source waited behind it. Giving the aside lane half of every such link at once (branch `members-aside-share`) left a longest wait of 4.6 s.
 I set that aside, and hoped that the next merge would move the draws. It did not. What is aside now gets half of a full link only after it has waited for a second, and the seed's longest wait is 3.6 s.
 **That is one seed's evidence,** and waits of seconds on such a campus remain.
+
+Two seeds of `grove-sim`'s variants then failed by the simulator's own mistakes. In one, an edit's sensors began at round 1201, and the calm ending sent them round 245; it now waits for that round.
+In the other, the auditor forbade what the manual promises: that on a campus that goes by the clock, a sensor that was ahead starts at the present again. It now demands there only that no round is complete or past.
 
 ## On real processes
 
