@@ -3,6 +3,7 @@ import json
 import re
 import shutil
 import tarfile
+from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -10,9 +11,10 @@ import pytest
 
 from clusters import Clusters
 from gateway_harness import HTTP, QUICK, Gateway
-from harness import STORED_SAMPLES, Cluster, wait_until
+from harness import STORED_SAMPLES, Cluster, Json, wait_until
 from site_steps import open_gate
 from stored_sample import SPOOLED, make_sample
+from wide_sample import METERS, ROUNDS, readings
 
 STORED = STORED_SAMPLES / "stored"
 
@@ -28,6 +30,10 @@ def archive(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFac
 
 @pytest.fixture
 def stopped(archive: Path, clusters: Clusters, tmp_path: Path) -> Cluster:
+    return empty_lab(archive, clusters, tmp_path)
+
+
+def empty_lab(archive: Path, clusters: Clusters, tmp_path: Path) -> Cluster:
     """A lab with the sample's campus and no data. A sample holds no keys, so the lab has its own."""
     with tarfile.open(archive) as sample:
         sample.extractall(tmp_path)
@@ -71,3 +77,24 @@ def test_a_backup_opens_whole(stopped: Cluster, archive: Path, tmp_path: Path) -
     end = check_results(stopped, tmp_path)
     open_gate(stopped)
     stopped.send_and_check(range(end, end + 2))
+
+
+@pytest.mark.parametrize("name", sorted(path.name for path in (STORED_SAMPLES / "wide").iterdir()))
+def test_thousands_of_series_and_meters_open_whole(name: str, clusters: Clusters, tmp_path: Path) -> None:
+    site = empty_lab(STORED_SAMPLES / "wide" / name, clusters, tmp_path)
+    shutil.move(tmp_path / "replica", site.dir / "data/collector-1")
+    site.up()
+    rooms: Counter[str] = Counter()
+    loads: Counter[int] = Counter()
+    for number, sensor, value in readings(range(ROUNDS)):
+        rooms[sensor] += int(value)
+        loads[number] += int(value) * sensor.startswith("power")
+
+    def rows(metric: str) -> list[Json]:
+        return site.results("--metric", metric, "--window", "all", "--to", ROUNDS)
+
+    wait_until(lambda: rows("power")[0]["status"] == "final", "the log's rounds to be final")
+    assert {row["group"]["sensor"]: (row["count"], float(row["sum"])) for row in rows("temperature")} == {
+        sensor: (ROUNDS, total) for sensor, total in rooms.items() if sensor.startswith("f1-t")}
+    assert rows("power")[0]["peak"] == max(loads.values())
+    assert int(rows("energy")[0]["increase"]) == (ROUNDS - 1) * sum(range(1, METERS + 1))
