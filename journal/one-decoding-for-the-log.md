@@ -14,7 +14,36 @@ Nothing queued in the campus, so the allowance grew to its 512 rounds. The worke
 With eight workers the **unchanged** programs made 20.0 million, with a p99 of 1.0 s. So the earlier work had gained four times, and its benchmark hid that. Workers now also go by the number of sensors.
 Convoys played no part, since *wide* has too few nodes for them, and neither did the warm-up.
 
-RESULTS
+## The result
+
+These are three runs in turn on one machine, of 7f2d10e4 and ed0e9e77. Both had eight workers, so none of this gain is the load's. The command was
+`bench/where_time_goes.py 8 wide.json --values room --rate max --warm-up 4 --workers 8`, which is shorter than the benchmark's rules ask.
+
+| *wide* | before | after |
+| --- | --- | --- |
+| million records/s | 16.4, 17.8, 17.4 | **27.0, 27.9, 22.6** |
+| p99 until saved, s | 1.15, 0.97, 1.10 | 0.79, 0.96, 1.00 |
+| the leader's loop runs, as a share of the time | 0.99, 1.00, 1.00 | 0.82, 0.82, 0.82 |
+| the same, in ns a record | 60, 56, 57 | 30, 29, 36 |
+| ns a record in all relays | 156, 139, 149 | 119, 113, 133 |
+| ns a record in the three replicas | 536, 446, 486 | 513, 505, 586 |
+
+**The target of 30 million is missed.** The machine waited long for its host during the third run and the portfolio's that followed it, but the two waits were not counted apart.
+The replicas are no cheaper in all. The helpers and the fuller machine take back what the second coding cost (*inferred*).
+
+The other loads have one run each, so trust no difference under a tenth. The pairs are from before the tail had stripes, and had the credit's steps that were later dropped.
+
+| load | before | after | the target |
+| --- | --- | --- | --- |
+| kestrel-floors, room values | 304% on 16.4 cores, p99 1.2 s | 305% on 16.3 cores, p99 1.3 s | 300% on 12 cores: missed. |
+| the same with loggers, for 10 s | 315% | 399% | 300%. Links were 94 and 96% full, so both are at the links' limit of about 305%. Ten seconds are too few beside a logger of 10 s. |
+| kestrel-floors on 8 cores, uniform values | 58% | 58% | 120%: missed. |
+| the same with four workers in place of two, on another machine | | 92% | |
+| the portfolio | 193%, largest relay 271 MB | 206%, 232 MB | 160% |
+| the same with the final code, while the host was short of processors | | 180%, 318 MB | |
+
+Floors gains nothing here, since its time is in 500 small relays and the load. On 32 cores they alone take 12, so the target needs fewer wake-ups and not cheaper records. On 8 cores relays take 38 ns a reading,
+the load 25 and the replicas 14, where 120% allows 71 in all. Half of the relays' time is the kernel's.
 
 ## Each change's own gain
 
@@ -58,6 +87,7 @@ Threads that start for each job would take 5% of it, and the loop would wait for
 
 - **Stripes for decoding alone gained next to nothing on the EPYC:** 22.4 million against 21 to 22 without, on two machines. The loop then read records from other cores' caches to append them (*inferred*).
   That is why the tail has stripes too. The Xeon's profile had promised a fifth.
+- **Six helpers and eight threads for the store,** in place of three and four: 23.3 million, right after 27.0. The loop ran for less of the time, so it waited for longer. The switches are on the branch `wide-knobs-2`.
 - **Sixteen entries in flight in place of four:** 21.0 million against 21.7, and the median wait went from 0.45 to 1.0 s. The disk was not the limit, and the queue was only hidden from flow control.
 - **Frames of 32 rounds, forced:** 22.9 to 24.2 million against 21.7, but the median wait was 0.7 to 0.8 s. Those switches are on the branch `wide-knobs`.
 - **Credit in steps of a stride.** Outside convoys credit moves in steps of a 32nd of the allowance, while frames may have an eighth. On a starved machine two thirds of a floor's relay's wake-ups
@@ -77,5 +107,7 @@ Processor ns a record on the Xeon, with the study's rooflines. The loops' figure
 | an inner relay's hop | 53 | 37 | 7 | Coding 24, copies 8. |
 | a first relay | 77 | 55 | | Readings 20, coding records 12. |
 | a flush, and merges | 35, 45 | 65 together | 5, 2 | Each cell is still coded twice, since a tail gives a series only 190 cells. |
+
+On the EPYC the leader's loop works for 82% of the time. It sleeps for most of the rest, probably for its helpers' last stripes or for room in the store, which were not told apart.
 
 The store is now two fifths of all processor time on *wide*, so it is the next thing to make cheaper. It runs on threads of its own.
