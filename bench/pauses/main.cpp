@@ -7,6 +7,8 @@
 
 #include "nodes/api/copy_health.h"
 #include "nodes/api/sensor_states.h"
+#include "protocol/collector/inheritance.h"
+#include "protocol/collector/orders.h"
 #include "support/ledger_rig.h"
 
 namespace grove {
@@ -69,6 +71,22 @@ class TwoLedgers : testing::LedgerRig {
     time_job("a new leader's copy of the ledger", [&] { copy = state_.ledger(); });
   }
 
+  void time_epoch() {
+    const Campus& campus = *ledger.campus();
+    const SeriesRuns& runs = ledger.prepared_campus()->runs;
+    const LinkRates rates = stated_rates(campus);
+    const Plan plan = repair_plan(campus, rates, {});
+    const Echo findings{.members = RoundSet({0, campus.nodes.size()})};
+    time_job("an epoch: reading its survey", [&] {
+      ends_of_half_heard_links(campus, findings);
+      rates_from_survey(campus, findings);
+    });
+    time_job("an epoch: mending the plan", [&] { mend_plan(campus, runs, rates, plan); });
+    time_job("an epoch: making the orders", [&] { orders_for(campus, runs, rates, plan); });
+    time_job("an epoch: logging the plan", [&] { log({SetPlan{plan, rates}}); });
+    time_job("a new leader's inheritance", [&] { inheritance_from(state_.ledger(), 2, 0); });
+  }
+
   void time_edit(const Campus& as_written) {
     const auto next = std::make_shared<const Campus>(apply_edit(*ledger.campus(), as_written));
     const std::vector<Command> edit{SetCampus{
@@ -76,7 +94,8 @@ class TwoLedgers : testing::LedgerRig {
     Bytes entry;
     time_job("an edit: the ledger that is ahead", [&] { ledger.apply(edit.front(), now); });
     time_job("an edit: writing its entry", [&] { entry = writer_.write(1, now, edit); });
-    time_job("an edit: applying its entry, as a follower does", [&] { state_.apply_entry(++index_, entry); });
+    time_job("an edit: preparing it, off the loop", [&] { state_.expect(PreparedCampus::from(campus_at_head_of(entry))); });
+    time_job("an edit: applying its entry", [&] { state_.apply_entry(++index_, entry); });
     time_job("an edit: completeness after it", [&] { state_.ledger().complete_below(); });
     time_job("an edit: cohorts of the ledger that is ahead",
              [&] { ledger.for_each_cohort([](const Cohort&) {}); });
@@ -127,7 +146,11 @@ class TwoLedgers : testing::LedgerRig {
     return commands;
   }
 
-  CollectorState state_;
+  struct State : CollectorState {
+    void expect(std::shared_ptr<const PreparedCampus> campus) { expected_campus_ = kept = std::move(campus); }
+
+    std::shared_ptr<const PreparedCampus> kept;
+  } state_;
   EntryWriter writer_;
   LogIndex index_ = 0;
   Round round_ = 0;
@@ -141,6 +164,7 @@ int main(int count, char** arguments) try {
   if (count != 3) throw grove::UserError("usage: loop_pauses CAMPUS EDITED_CAMPUS");
   grove::TwoLedgers ledgers(std::make_shared<const grove::Campus>(grove::load_campus(arguments[1])));
   ledgers.time_calm_jobs();
+  ledgers.time_epoch();
   ledgers.time_edit(grove::load_campus(arguments[2]));
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

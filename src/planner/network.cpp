@@ -29,27 +29,29 @@ double record_bits(const Campus& campus, const Series& series) {
          extremes + edges * whole_byte_bits(count);
 }
 
-Network::Network(const Campus& campus, const LinkRates& rates) {
+std::vector<bool> nodes_with_path(const Campus& campus, const LinkRates& rates) {
+  boost::disjoint_sets_with_storage<> joined(campus.nodes.size());
+  for (std::size_t link = 0; link < campus.links.size(); ++link) {
+    if (rates.at(link) > 0) joined.union_set(campus.links[link].a, campus.links[link].b);
+  }
+  std::vector<bool> has_path(campus.nodes.size());
+  for (NodeId node = 0; node < has_path.size(); ++node)
+    has_path[node] = joined.find_set(node) == joined.find_set(collector_node);
+  return has_path;
+}
+
+Network::Network(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates)
+    : has_path(nodes_with_path(campus, rates)) {
   add_arcs(campus, rates);
-  place_segments(campus);
-  group_series(campus);
+  place_segments(campus, runs);
+  group_series(campus, runs);
 }
 
 void Network::add_arcs(const Campus& campus, const LinkRates& rates) {
-  const std::size_t nodes = campus.nodes.size();
-  const auto is_up = [&](std::size_t link) { return rates.at(link) > 0; };
-  boost::disjoint_sets_with_storage<> joined(nodes);
-  for (std::size_t link = 0; link < campus.links.size(); ++link) {
-    if (is_up(link)) joined.union_set(campus.links[link].a, campus.links[link].b);
-  }
-  for (NodeId node = 0; node < nodes; ++node) {
-    has_path.push_back(joined.find_set(node) == joined.find_set(collector_node));
-  }
-
-  first_arc.assign(nodes + 1, 0);
+  first_arc.assign(node_count() + 1, 0);
   for (std::uint32_t index = 0; index < campus.links.size(); ++index) {
     const Link& link = campus.links[index];
-    if (!is_up(index) || !has_path[link.a]) continue;
+    if (rates[index] <= 0 || !has_path[link.a]) continue;
     const double bits_per_s = rates[index] * bits_per_megabit;
     const double hop_s = relay_delay_s + packet_bits / bits_per_s;
     arcs.push_back({link.a, link.b, index, bits_per_s, hop_s});
@@ -62,42 +64,45 @@ void Network::add_arcs(const Campus& campus, const LinkRates& rates) {
   for (ArcId arc = arcs.size(); arc-- > 0;) arcs_by_node[--first_arc[arcs[arc].from]] = arc;
 }
 
-void Network::place_segments(const Campus& campus) {
-  std::vector<double> reading_bits;
-  reading_bits.reserve(campus.series.size());
-  for (const Series& series : campus.series) {
-    reading_bits.push_back(whole_byte_bits(campus.metrics[series.metric].steps));
-  }
+void Network::place_segments(const Campus& campus, const SeriesRuns& runs) {
+  std::vector<double> segment_bits(campus.segments.size());
+  for (const SeriesRun& run : runs)
+    segment_bits[run.segment] += run.size() * whole_byte_bits(campus.metrics[campus.series[run.series].metric].steps);
   for (const Segment& segment : campus.segments) {
+    const double bits = segment_bits[home.size()];
     const auto relay = std::ranges::find_if(segment.relays, [&](NodeId node) { return has_path[node]; });
     home.push_back(relay == segment.relays.end() ? no_node : *relay);
-    double bits = 0;
-    for (const SensorId sensor : segment.sensors) bits += reading_bits[campus.sensors[sensor].series];
     const bool sends = home.back() != no_node && bits > 0;
     segment_rate.push_back(sends ? segment.mbps * bits_per_megabit / bits : unlimited);
     segment_limit = std::min(segment_limit, segment_rate.back());
   }
 }
 
-void Network::group_series(const Campus& campus) {
-  std::vector<std::vector<NodeId>> homes_of(campus.series.size());
-  for (SegmentId segment = 0; segment < home.size(); ++segment) {
-    if (home[segment] == no_node || home[segment] == collector_node) continue;
-    for (const SensorId sensor : campus.segments[segment].sensors) {
-      std::vector<NodeId>& known = homes_of[campus.sensors[sensor].series];
-      if (known.empty() || known.back() != home[segment]) known.push_back(home[segment]);
-    }
+void Network::group_series(const Campus& campus, const SeriesRuns& runs) {
+  // Most series have one home, and need no list.
+  std::vector<NodeId> first_home(campus.series.size(), no_node);
+  std::vector<std::vector<NodeId>> other_homes(campus.series.size());
+  for (const SeriesRun& run : runs) {
+    const NodeId relay = home[run.segment];
+    if (relay == no_node || relay == collector_node) continue;
+    if (first_home[run.series] == no_node) first_home[run.series] = relay;
+    if (first_home[run.series] != relay) other_homes[run.series].push_back(relay);
   }
 
   local_bits.assign(node_count(), 0);
   std::map<std::vector<NodeId>, double> bits_by_homes;
-  for (SeriesId series = 0; series < homes_of.size(); ++series) {
-    std::vector<NodeId>& relays = homes_of[series];
-    if (relays.empty()) continue;
+  for (SeriesId series = 0; series < first_home.size(); ++series) {
+    if (first_home[series] == no_node) continue;
+    const double bits = record_bits(campus, campus.series[series]);
+    std::vector<NodeId>& relays = other_homes[series];
+    if (relays.empty()) {
+      local_bits[first_home[series]] += bits;
+      continue;
+    }
+    relays.push_back(first_home[series]);
     std::ranges::sort(relays);
     relays.erase(std::unique(relays.begin(), relays.end()), relays.end());
-    (relays.size() == 1 ? local_bits[relays[0]] : bits_by_homes[relays]) +=
-        record_bits(campus, campus.series[series]);
+    bits_by_homes[relays] += bits;
   }
 
   classes_at.resize(node_count());

@@ -35,7 +35,8 @@ using UpArcs = std::vector<ArcId>;
 
 // The flow model of a campus at given link rates, cut down to what has a path to the collector.
 struct Network {
-  Network(const Campus& campus, const LinkRates& rates);
+  Network(const Campus& campus, const LinkRates& rates) : Network(campus, series_runs(campus), rates) {}
+  Network(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates);
 
   std::size_t node_count() const { return has_path.size(); }
   std::span<const ArcId> arcs_from(NodeId node) const {
@@ -58,9 +59,12 @@ struct Network {
 
  private:
   void add_arcs(const Campus& campus, const LinkRates& rates);
-  void place_segments(const Campus& campus);
-  void group_series(const Campus& campus);
+  void place_segments(const Campus& campus, const SeriesRuns& runs);
+  void group_series(const Campus& campus, const SeriesRuns& runs);
 };
+
+// By node, whether links that are up join it to the collector.
+std::vector<bool> nodes_with_path(const Campus& campus, const LinkRates& rates);
 
 // The size of a series' count, sum and sum of squares in the flow model.
 double record_bits(const Campus& campus, const Series& series);

@@ -97,13 +97,13 @@ Plan make_single_tree_plan(const Campus& campus, const LinkRates& rates) {
   return to_plan(network, packing);
 }
 
-Plan rerate_plan(const Campus& campus, const LinkRates& rates, const Plan& plan) {
-  const Network network(campus, rates);
+Plan rerate_plan(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates, const Plan& plan) {
+  const Network network(campus, runs, rates);
   return {to_plan(network, adopt(network, plan)).rounds_per_s, plan.trees, plan.home};
 }
 
-Plan mend_plan(const Campus& campus, const LinkRates& rates, const Plan& plan) {
-  const Network network(campus, rates);
+Plan mend_plan(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates, const Plan& plan) {
+  const Network network(campus, runs, rates);
   return to_unsorted_plan(network, adopt(network, plan));
 }
 

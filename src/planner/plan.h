@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "model/campus/campus.h"
+#include "model/campus/series_runs.h"
 
 namespace grove {
 
@@ -40,11 +40,11 @@ Plan make_plan(const Campus& campus, const LinkRates& rates);
 Plan make_single_tree_plan(const Campus& campus, const LinkRates& rates);
 
 // The same trees and shares, with the rate that they reach at `rates`. The same links must be up.
-Plan rerate_plan(const Campus& campus, const LinkRates& rates, const Plan& plan);
+Plan rerate_plan(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates, const Plan& plan);
 
 // The same trees in the same order and with the same shares, in which only relays that have lost their path
 // have other parents. `plan` may come from an earlier version of the campus.
-Plan mend_plan(const Campus& campus, const LinkRates& rates, const Plan& plan);
+Plan mend_plan(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates, const Plan& plan);
 
 // A valid plan for `rates` in a few milliseconds, as close to `previous` as it can be.
 // `previous` may have no trees, or come from an earlier version of the campus.

@@ -215,7 +215,7 @@ TEST_F(LeaderTest, ALogThatFallsBehindIsOverloadAndStillGrantsLeases) {
 TEST(Allowance, LastsASecondAtAHundredRoundsASecondOfManySeries) {
   Campus campus;
   while (campus.series.size() < 200'000) campus.series.push_back({});
-  EXPECT_GE(window_limits(campus).usual, 100);
+  EXPECT_GE(window_limits(campus, series_runs(campus)).usual, 100);
 }
 
 TEST(Allowance, WeighsBands) {
@@ -226,7 +226,7 @@ TEST(Allowance, WeighsBands) {
     campus.series.push_back({});
     campus.segments[0].sensors.push_back(id);
   }
-  EXPECT_LT(std::size_t{window_limits(campus).most} * 1000 * 64 * sizeof(std::uint32_t), 200'000'000);
+  EXPECT_LT(std::size_t{window_limits(campus, series_runs(campus)).most} * 1000 * 64 * sizeof(std::uint32_t), 200'000'000);
 }
 
 TEST(Orders, GiveALargeSiteAmongManySmallOnesALargeShare) {
@@ -249,7 +249,7 @@ TEST(Orders, GiveALargeSiteAmongManySmallOnesALargeShare) {
                                relays, links, segments));
   const Plan plan = make_plan(campus, stated_rates(campus));
   campus.metrics[0].band_edges.resize(1000);
-  const std::vector<Orders> orders = orders_for(campus, stated_rates(campus), plan);
+  const std::vector<Orders> orders = orders_for(campus, series_runs(campus), stated_rates(campus), plan);
   EXPECT_LE(orders[1].parent_links, 8);
   EXPECT_EQ(orders[2].parent_links, 200);
 }

@@ -34,7 +34,7 @@ class Floor {
           {sensor, round, static_cast<std::uint64_t>(std::llround((values[sensor] - min_) / resolution_))});
     }
     board_.post(news, campus_->sensors.size(), now);
-    watch_.advance(campus_, board_, now);
+    watch_.advance(PreparedCampus(campus_), board_, now);
     std::vector<SensorId> named;
     for (const Outlier& outlier : watch_.outliers()) named.push_back(outlier.latest.sensor);
     return named;

@@ -154,7 +154,7 @@ class Trial {
   Micros allowance() {
     const Ledger& ledger = world_.leader()->collector().ledger();
     const std::vector<TreeRole> roles =
-        orders_for(*ledger.campus(), ledger.link_rates(), ledger.plan())[collector_node].trees;
+        orders_for(*ledger.campus(), ledger.prepared_campus()->runs, ledger.link_rates(), ledger.plan())[collector_node].trees;
     return (20 + std::ranges::max(roles, {}, &TreeRole::hold_ms).hold_ms) * millisecond;
   }
 

@@ -1,6 +1,7 @@
 #include "model/campus/tag_history.h"
 
 #include <tuple>
+#include <utility>
 
 #include "model/campus/lookup.h"
 
@@ -17,15 +18,18 @@ Tags overwritten(const Tags& before, const Tags& after) {
 
 }  // namespace
 
-void TagHistory::add_edit(const Campus& before, const Campus& after) {
+void TagHistory::add_edit(const Campus& before, const Campus& after, std::span<const SensorId> ends) {
   const auto sources_of = [&](SensorId id) {
     return std::tuple(before.sensors[id].segment, before.sensors[id].own_tags, after.sensors[id].segment,
                       after.sensors[id].own_tags);
   };
   Tags former;
-  for (SensorId id = 0; id < std::min(before.sensors.size(), after.sensors.size()); ++id) {
+  const auto common = static_cast<SensorId>(std::min(before.sensors.size(), after.sensors.size()));
+  auto next_end = ends.begin();
+  for (SensorId last = 0, id = 0, end = 0; id < common; last = std::exchange(id, end)) {
+    end = next_end == ends.end() ? id + 1 : std::min(*next_end++, common);
     // Neighbours mostly have the same tags, and most edits change none.
-    if (id == 0 || sources_of(id) != sources_of(id - 1)) {
+    if (id == 0 || sources_of(id) != sources_of(last)) {
       const auto [old_segment, old_own, segment, own] = sources_of(id);
       const bool is_same = before.tag_sets[old_own] == after.tag_sets[own] &&
                            before.segments[old_segment].tags == after.segments[segment].tags;
@@ -36,7 +40,7 @@ void TagHistory::add_edit(const Campus& before, const Campus& after) {
       if (changes.empty() || changes.back().version != after.version || changes.back().end != id ||
           changes.back().former != value)
         changes.push_back({after.version, id, id, value});
-      ++changes.back().end;
+      changes.back().end = end;
     }
   }
 }

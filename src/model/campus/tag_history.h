@@ -18,7 +18,8 @@ class TagHistory {
     GROVE_FIELDS(version, first, end, former)
   };
 
-  void add_edit(const Campus& before, const Campus& after);
+  // It is quicker with the `ends` of runs of ids that share their segment and own tags in both versions.
+  void add_edit(const Campus& before, const Campus& after, std::span<const SensorId> ends = {});
 
   // Those that have changes.
   std::vector<std::string> tags() const;

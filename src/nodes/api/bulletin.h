@@ -23,7 +23,7 @@ struct Bulletin {
   LogIndex applied_index = 0;
   ReplicaTimes times;
   // Only a leader has these.
-  std::vector<UseNews> link_use;
+  std::string link_use;  // As the Collector gives it, since only a status needs it decoded.
   LeaderFindings findings;
   Trailing<SampleNews> samples;  // A part of them.
 

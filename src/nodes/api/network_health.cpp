@@ -13,6 +13,15 @@ constexpr double least_telling_load = 0.002;
 
 using UseByEnds = std::map<std::pair<NodeId, NodeId>, LinkUse>;
 
+// It may come from a bulletin, and a status is worth having without it.
+std::vector<UseNews> decode_use(std::string_view coded) try {
+  std::vector<UseNews> use;
+  for (ByteReader in(as_bytes(coded)); !in.done();) decode(in, use.emplace_back());
+  return use;
+} catch (const MalformedInput&) {
+  return {};
+}
+
 // A link to the collector has a connection to each replica.
 UseByEnds add_connections(const std::vector<UseNews>& use) {
   UseByEnds sent;
@@ -49,7 +58,8 @@ double highest(const NetworkHealth& network, double LinkHealth::* share) {
 }  // namespace
 
 NetworkHealth::NetworkHealth(const Campus& campus, const Plan& plan, const LinkRates& rates,
-                             const std::vector<UseNews>& use, const std::optional<Bound>& bound) {
+                             std::string_view coded_use, const std::optional<Bound>& bound) {
+  const std::vector<UseNews> use = decode_use(coded_use);
   const LinkRates stated = stated_rates(campus);
   const bool has_plan = !plan.trees.empty();
   const UseByEnds sent = add_connections(use);
@@ -66,7 +76,7 @@ NetworkHealth::NetworkHealth(const Campus& campus, const Plan& plan, const LinkR
     for (const LimitingLink& limiting : bound->links) links[limiting.link].limiting = true;
   }
   // The campus may itself leave a relay with no sensors unconnected.
-  const std::vector<bool> has_path = planning::Network(campus, stated).has_path;
+  const std::vector<bool> has_path = planning::nodes_with_path(campus, stated);
   for (NodeId node = collector_node + 1; has_plan && node < campus.nodes.size(); ++node) {
     if (has_path[node] && plan.trees.front().parent[node] == no_node) failed_relays.push_back(node);
   }

@@ -27,7 +27,7 @@ struct NetworkHealth {
   NetworkHealth() = default;
   // `rates` and `plan` are empty while a new campus waits for its first plan.
   NetworkHealth(const Campus& campus, const Plan& plan, const LinkRates& rates,
-                const std::vector<UseNews>& use, const std::optional<Bound>& bound);
+                std::string_view coded_use, const std::optional<Bound>& bound);
 
   std::size_t count_links(LinkHealth::State state) const;
   // Of any link or segment.

@@ -66,18 +66,21 @@ Micros stall_of(const View& view, std::span<const SensorStates::Run> awaited, Mi
   return std::max<Micros>(0, unexplained - least_patience(view.timeline->period));
 }
 
-// Calls visit(SensorRange, const SensorState&) for runs whose sensors differ in nothing that health looks at.
+// Calls visit(SensorRange, const SensorState&, const Activity::Record&) for runs whose sensors differ in nothing that health looks at.
 template <class Visit>
 void for_each_alike(std::span<const SensorId> alike_ends, const SensorStates& states,
                     const Activity& activity, Visit visit) {
+  const std::vector<SensorId> same_record_ends = activity.ends_of_alike();
+  auto same_record_end = same_record_ends.begin();
   auto alike_end = alike_ends.begin();
   for (const auto& [sensors, state] : states.runs()) {
-    SensorId same_record_end = 0;
+    Activity::Record record;
     for (SensorId first = sensors.first; first < sensors.end;) {
       if (*alike_end == first) ++alike_end;
-      if (same_record_end <= first) same_record_end = activity.end_of_alike(first, sensors.end);
-      const SensorRange run{first, std::min(*alike_end, same_record_end)};
-      visit(run, state);
+      if (first == sensors.first || *same_record_end <= first) record = activity.of(first, state.frontier);
+      while (*same_record_end <= first) ++same_record_end;
+      const SensorRange run{first, std::min({*alike_end, *same_record_end, sensors.end})};
+      visit(run, state, record);
       first = run.end;
     }
   }
@@ -117,12 +120,11 @@ SensorHealth::SensorHealth(const View& view, std::span<const SensorId> alike_end
   std::map<SegmentId, Absence> absent;
   std::vector<UnevenSeries> rates(series.size());
   std::vector<SensorId> retired;  // The first of each run.
-  for_each_alike(alike_ends, states, activity, [&](SensorRange run, const SensorState& state) {
+  for_each_alike(alike_ends, states, activity, [&](SensorRange run, const SensorState& state, const Activity::Record& record) {
     const Sensor& sensor = view.campus().sensors[run.first];
     const std::size_t count = run.end - run.first;
     if (sensor.retired()) retired.push_back(run.first);
     if (sensor.retired() && !state.bound) return records.append(run.end, {});
-    const Activity::Record record = activity.of(run.first, state.frontier);
     records.append(run.end, record);
     if (state.expected && state.closed_below <= view.final_below) awaited.push_back({run, state});
     // A gateway owes every round as it ends, but a clock that was put back leaves it ahead. Other sources

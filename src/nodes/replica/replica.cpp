@@ -20,6 +20,8 @@ constexpr Micros housekeeping_interval = 500 * millisecond;
 constexpr Micros backup_request_gap = 30 * second;
 constexpr Micros eager_interval = 10 * millisecond;
 constexpr Micros eager_time = 3 * second;
+// After this much applying, the loop sends what is ready and hears its peers.
+constexpr Micros work_in_a_turn = 5 * millisecond;
 constexpr Micros leader_pause_per_sensor = 5;
 
 void log_line(std::string_view line) { spdlog::info("{}", line); }
@@ -86,7 +88,12 @@ void Replica::send_aside(ReplicaId peer, Bytes message) {
   });
 }
 
+bool Replica::has_time_left() const {
+  return work_began_ == never || EventLoop::now() - work_began_ < work_in_a_turn;
+}
+
 Micros Replica::poll(Micros now) {
+  work_began_ = never;
   const Micros due = ReplicaMachine::poll(now);
   log_times_.follow(log_.last().index, consensus_.applied_index(), consensus_.leading_term() != 0, now);
   serve_reads();
@@ -176,6 +183,7 @@ void Replica::found_log() {
 }
 
 void Replica::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
+  campus_chores_.adopt(ledger.campus());
   results_.set_tag_history(collector_.tag_history());
   results_.set_forks(collector_.forks());
   results_.set_unknown_rounds(collector_.unknown_owners().rounds());
@@ -228,6 +236,7 @@ Micros Replica::retention() const {
 
 void Replica::on_restored(LogIndex index, const Ledger& ledger) {
   last_applied_.reset();
+  campus_chores_.adopt(ledger.campus());
   results_.set_tag_history(collector_.tag_history());
   results_.set_forks(collector_.forks());
   results_.set_unknown_rounds(collector_.unknown_owners().rounds());
@@ -264,8 +273,9 @@ void Replica::keep_house() {
   read_bulletins(now);
   compare_clocks();
   watch_for_leaps();
-  if (const auto& campus = collector_.ledger().campus())
-    collector_.outlier_watch().advance(campus, collector_.samples(), now);
+  campus_chores_.free_unused();
+  if (const auto& campus = collector_.ledger().prepared_campus())
+    collector_.outlier_watch().advance(*campus, collector_.samples(), now);
   post_bulletin();
   const ReplicaStatus status = consensus_.status();
   share_standing(status);

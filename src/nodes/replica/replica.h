@@ -12,6 +12,7 @@
 #include "io/storage/scrubber.h"
 #include "nodes/api/api_host.h"
 #include "nodes/replica/agreed_clock.h"
+#include "nodes/replica/campus_chores.h"
 #include "nodes/replica/clock_file.h"
 #include "nodes/replica/log_margin.h"
 #include "nodes/replica/log_times.h"
@@ -63,7 +64,12 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex index, const Ledger& ledger) override;
   bool is_whole() const override { return results_.is_whole(); }
-  bool can_apply() const override { return results_.can_apply(); }
+  bool can_apply() const override { return results_.can_apply() && !campus_chores_.is_preparing(); }
+  bool has_time_left() const override;
+  void on_work() override { work_began_ = std::min(work_began_, EventLoop::now()); }
+  std::optional<std::shared_ptr<const PreparedCampus>> prepared(std::string_view stored) override {
+    return campus_chores_.prepared(stored);
+  }
   void start_planning(PlanJob job) override;
   Micros unix_time() override { return clock_.unix_time(EventLoop::unix_time(), EventLoop::now()); }
   Micros unsettled_leap() override;
@@ -142,6 +148,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   ResultStore results_;
   TlsTransport transport_;
   std::shared_ptr<const Campus> first_campus_;
+  CampusChores campus_chores_{[this] { wake_from_any_thread(); }};
+  Micros work_began_ = never;  // In this poll.
   Consensus consensus_;
   Collector collector_;
   Reads reads_;

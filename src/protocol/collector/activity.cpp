@@ -119,12 +119,15 @@ Activity::Record Activity::of(SensorId sensor, Round frontier) const {
   return record;
 }
 
-SensorId Activity::end_of_alike(SensorId sensor, SensorId limit) const {
-  if (const auto run = std::ranges::upper_bound(runs_, sensor, {}, &Run::end); run != runs_.end())
-    limit = std::min(limit, run->end);
-  SensorId end = sensor + 1;
-  while (end < limit && is_heard(end) == is_heard(sensor)) ++end;
-  return end;
+std::vector<SensorId> Activity::ends_of_alike() const {
+  std::vector<SensorId> ends;
+  for (const SensorSet heard = set_of(heard_); const SensorRange range : heard.ranges())
+    ends.insert(ends.end(), {range.first, range.end});
+  const auto of_heard = std::ssize(ends);
+  for (const Run& run : runs_) ends.push_back(run.end);
+  ends.push_back(max_sensor_ids);
+  std::ranges::inplace_merge(ends, ends.begin() + of_heard);
+  return ends;
 }
 
 void Activity::save(ByteWriter& out) const { encode_all(out, runs_, present_s_, set_of(heard_)); }

@@ -31,9 +31,8 @@ class Activity {
 
   // `frontier` is the sensor's in the ledger.
   Record of(SensorId sensor, Round frontier) const;
-  // The sensors from this one up to the one returned, which is at most `limit`, have the same record if they
-  // have the same frontier.
-  SensorId end_of_alike(SensorId sensor, SensorId limit) const;
+  // Of runs of sensors that have the same record if they have the same frontier. The last is max_sensor_ids.
+  std::vector<SensorId> ends_of_alike() const;
 
   // With each entry. A restart forgets what came before its checkpoint.
   void note_term(std::uint64_t term, Micros unix_time) { outage_.on_entry(term, unix_time); }

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <ranges>
-
 #include "model/campus/removal.h"
 #include "model/campus/restored_ids.h"
 #include "protocol/collector/later_history.h"
@@ -119,10 +117,26 @@ void Collector::on_message(MeshLink& link, MessageType type, ByteReader& in, Mic
   if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_message(link.id, type, in, now);
 }
 
+bool Collector::is_ready_for(ByteView entry) {
+  const std::string_view stored = campus_at_head_of(entry);
+  const auto known = expected_campus_.lock();
+  if (stored.empty() || (known && known->stored == stored)) return true;
+  const auto prepared = host_.prepared(stored);
+  if (prepared) expected_campus_ = next_campus_ = *prepared;
+  return prepared.has_value();
+}
+
+Bytes Collector::checkpoint() const {
+  host_.on_work();
+  return save();
+}
+
 void Collector::apply(LogIndex index, ByteView bytes) {
+  host_.on_work();
   auto [entry, applied, outcomes] = apply_entry(
       index, bytes, [this] { detours_.on_plan(ledger_.plan()); },
       leader_ ? leader_->next_to_apply() : nullptr);
+  next_campus_.reset();
   host_.on_applied(applied, entry, ledger_);
   if (leader_ && leader_->term() == entry.term) leader_->on_applied(std::move(outcomes));
 }
@@ -190,7 +204,7 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
   if (replaces) leader_->drop_waiting_edits();
   SetCampus edit =
       SetCampus{std::move(next_version), lost_ids_end, lost_round, std::move(prepared)}.with_preparation();
-  proposed_campus_ = edit.prepared;
+  expected_campus_ = edit.prepared;
   leader_->submit(std::move(edit), std::move(withdrawal));
   return true;
 }
@@ -251,10 +265,12 @@ bool Collector::note_other_release(SegmentId segment, JournalId journal, Micros 
   return leads();
 }
 
-std::vector<UseNews> Collector::link_use() const {
+std::string Collector::link_use() const {
   if (!leads()) return {};
-  const auto news = std::views::values(mesh_.link_use());
-  return {news.begin(), news.end()};
+  Bytes bytes;
+  ByteWriter out(bytes);
+  for (const auto& [node, news] : mesh_.link_use()) encode(out, news);
+  return std::string(as_text(bytes));
 }
 
 std::optional<HistoryId> Collector::history_to_outrank() const {

@@ -24,10 +24,12 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   Micros poll(Micros now) override;
 
   void apply(LogIndex index, ByteView bytes) override;
-  Bytes checkpoint() const override { return save(); }
+  Bytes checkpoint() const override;
   void restore(LogIndex index, ByteView checkpoint) override;
   bool is_whole() const override { return host_.is_whole(); }
   bool can_apply() const override { return host_.can_apply(); }
+  bool is_ready_for(ByteView entry) override;
+  bool has_time_left() const override { return host_.has_time_left(); }
 
   // These are false unless this replica leads. The change is made when ledger() shows it.
   // It is not made if it is withdrawn while it waits to go into the log.
@@ -54,8 +56,8 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   LeaderStatus leader_status() const;
   // One that a relay or a gateway knows, and after which this leader must begin another.
   std::optional<HistoryId> history_to_outrank() const;
-  // Empty unless this replica leads.
-  std::vector<UseNews> link_use() const;
+  // Each node's UseNews, coded one after the other. Empty unless this replica leads.
+  std::string link_use() const;
   std::vector<NodeId> linked_relays(Micros now) { return mesh_.responsive_neighbours(now); }
   // By any path. Empty unless this replica leads.
   RoundSet reached_relays() const { return leads() ? mesh_.findings().members : RoundSet(); }
@@ -79,6 +81,7 @@ class Collector final : public Machine, public LogApplication, public CollectorS
 
   std::shared_ptr<const Campus> first_campus_;
   std::shared_ptr<const Campus> linked_campus_;
+  std::shared_ptr<const PreparedCampus> next_campus_;  // That of the entry that is applied next.
   ReplicatedLog& log_;
   CollectorHost& host_;
   Detours detours_;

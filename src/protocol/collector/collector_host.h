@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -39,6 +40,13 @@ class CollectorHost {
   // As in LogApplication.
   virtual bool is_whole() const { return true; }
   virtual bool can_apply() const { return true; }
+  virtual bool has_time_left() const { return true; }
+  // Before each entry is applied, and before each checkpoint.
+  virtual void on_work() {}
+  // Nothing while it prepares this campus off the loop, and can_apply() is false. Null leaves it to the caller.
+  virtual std::optional<std::shared_ptr<const PreparedCampus>> prepared(std::string_view /*stored*/) {
+    return nullptr;
+  }
   // Runs it off the loop, and later has it take its plan on the loop. Never asked for two of a kind at once.
   virtual void start_planning(PlanJob job) = 0;
   virtual Micros unix_time() = 0;

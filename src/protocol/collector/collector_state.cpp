@@ -4,7 +4,7 @@ namespace grove {
 
 CollectorState::Step CollectorState::apply_entry(LogIndex index, ByteView bytes,
                                                  const std::function<void()>& on_plan, OwnEntry* own) {
-  Step step{reader_.read(bytes, proposed_campus_.lock(), own), {index}};
+  Step step{reader_.read(bytes, expected_campus_.lock(), own), {index}};
   const LogEntry& entry = step.entry;
   AppliedEntry& applied = step.applied;
   std::vector<Ledger::Outcome>& outcomes = step.outcomes;
@@ -47,14 +47,17 @@ CollectorState::Step CollectorState::apply_entry(LogIndex index, ByteView bytes,
 
 Ledger::Outcome CollectorState::apply_to_ledger(const Command& command, Micros unix_time) {
   const auto* const edit = std::get_if<SetCampus>(&command);
-  const std::shared_ptr<const Campus> before = edit != nullptr ? ledger_.campus() : nullptr;
+  const std::shared_ptr<const PreparedCampus> before = edit != nullptr ? ledger_.prepared_campus() : nullptr;
   Ledger::Outcome outcome = ledger_.apply(command, unix_time);
   if (const auto* lost = std::get_if<LostLog>(&command)) unknown_owners_.on_lost_log(*lost, ledger_);
-  if (edit == nullptr || before == ledger_.campus()) return outcome;
-  unknown_owners_.on_edit(*edit, before.get(), ledger_, unix_time);
+  if (edit == nullptr || before == ledger_.prepared_campus()) return outcome;
+  unknown_owners_.on_edit(*edit, before ? before->campus.get() : nullptr, ledger_, unix_time);
   if (before) {
     auto history = std::make_shared<TagHistory>(*tag_history_);
-    history->add_edit(*before, *ledger_.campus());
+    std::vector<SensorId> ends;
+    std::ranges::set_union(before->ends_of_alike_sensors, ledger_.prepared_campus()->ends_of_alike_sensors,
+                           std::back_inserter(ends));
+    history->add_edit(*before->campus, *ledger_.campus(), ends);
     tag_history_ = std::move(history);
   }
   return outcome;

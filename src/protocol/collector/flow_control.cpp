@@ -126,7 +126,7 @@ void FlowControl::adjust(const Ledger& ledger, const Surroundings& around, Micro
 void FlowControl::update(const Ledger& ledger, const Surroundings& around, Micros now) {
   const Campus& campus = *ledger.campus();
   if (std::exchange(campus_version_, campus.version) != campus.version) {
-    most_window_rounds_ = window_limits(campus).most;
+    most_window_rounds_ = window_limits(campus, ledger.prepared_campus()->runs).most;
     counted_sources_ = 0;
   }
   move_floor(ledger, around.tempo, now);

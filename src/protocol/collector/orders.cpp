@@ -20,6 +20,7 @@ std::uint64_t pair_key(NodeId from, NodeId to) { return std::uint64_t{from} << 3
 class PacketTimes {
  public:
   PacketTimes(const Campus& campus, const LinkRates& rates) {
+    times_.reserve(rates.size());
     for (std::size_t index = 0; index < rates.size(); ++index) {
       const Link& link = campus.links[index];
       if (rates[index] > 0) times_[key(link.a, link.b)] = Pacer(rates[index]).packet_time();
@@ -61,10 +62,10 @@ Micros add_tree(const Tree& tree, const PacketTimes& packet_times, std::vector<O
   return path_time[collector_node] + roles[collector_node].height * batching_per_hop;
 }
 
-Tempo tempo_for(const Campus& campus, double rounds_per_s, Micros path_time) {
+Tempo tempo_for(WindowLimits limits, double rounds_per_s, Micros path_time) {
   const double wanted_s = static_cast<double>(base_window_time + window_per_path_time * path_time) / second;
   const double rounds =
-      std::clamp<double>(rounds_per_s * wanted_s, min_window_rounds, window_limits(campus).usual);
+      std::clamp<double>(rounds_per_s * wanted_s, min_window_rounds, limits.usual);
   Tempo tempo;
   tempo.window_rounds = static_cast<std::uint32_t>(rounds);
   tempo.block_rounds =
@@ -75,31 +76,29 @@ Tempo tempo_for(const Campus& campus, double rounds_per_s, Micros path_time) {
 }
 
 // A round of each of a relay's segments, which do not merge if they send different rounds.
-std::vector<std::size_t> round_bytes_by_relay(const Campus& campus) {
+std::vector<std::size_t> round_bytes_by_relay(const Campus& campus, const SeriesRuns& runs) {
   constexpr std::size_t sums_bytes = 20;
   std::vector<std::size_t> by_relay(campus.nodes.size() + 1, 1);
   std::vector<const Segment*> counted_for(campus.series.size());
-  for (const Segment& segment : campus.segments) {
-    for (const SensorId id : segment.sensors) {
-      if (std::exchange(counted_for[campus.sensors[id].series], &segment) == &segment) continue;
-      const Metric& metric = campus.metric_of(id);
+  for (const SeriesRun& run : runs) {
+      const Segment& segment = campus.segments[run.segment];
+      if (std::exchange(counted_for[run.series], &segment) == &segment) continue;
+      const Metric& metric = campus.metrics[campus.series[run.series].metric];
       by_relay[segment.relays.front()] += sums_bytes + (metric.has_extremes ? sizeof(Extremes) : 0) +
                                           metric.band_edges.size() * sizeof(std::uint32_t);
-    }
   }
   return by_relay;
 }
 
 // An equal share of the parent's memory would throttle a large site among many small ones. So a link counts
 // only as many as would bring the parent's load if all were like itself.
-void count_parent_links(const Campus& campus, std::vector<Orders>& orders) {
+void count_parent_links(const Campus& campus, const std::vector<std::size_t>& own_bytes, std::vector<Orders>& orders) {
   constexpr std::size_t least_links =
       4;  // That share is ample, and a failure then changes few relays' orders.
   std::vector<std::uint32_t> links(orders.size());
   for (const Link& link : campus.links) {
     for (const NodeId end : {link.a, link.b}) ++links[end];
   }
-  const std::vector<std::size_t> own_bytes = round_bytes_by_relay(campus);
   for (std::size_t tree = 0; tree < orders[collector_node].trees.size(); ++tree) {
     std::vector<NodeId> top_down = orders[collector_node].trees[tree].children;
     for (std::size_t next = 0; next < top_down.size(); ++next)
@@ -116,15 +115,13 @@ void count_parent_links(const Campus& campus, std::vector<Orders>& orders) {
   }
 }
 
-}  // namespace
-
 // What children send is bounded in bytes by their shares of a node's memory, however long the window is. What
 // a relay's own sources send is bounded only by the window, so the larger limit must suit the least memory.
-WindowLimits window_limits(const Campus& campus) {
+WindowLimits limits_for(const Campus& campus, const std::vector<std::size_t>& own_bytes) {
   const std::size_t series = std::max<std::size_t>(campus.series.size(), 1);
   // A source that leaps may have two windows on the way.
   constexpr std::size_t bytes_per_record = 54;
-  const std::size_t round_bytes = std::ranges::max(round_bytes_by_relay(campus));
+  const std::size_t round_bytes = std::ranges::max(own_bytes);
   const std::size_t records = most_window_records(series);
   const std::size_t usual = std::min(records / series, records * bytes_per_record / round_bytes);
   const std::size_t most =
@@ -133,6 +130,12 @@ WindowLimits window_limits(const Campus& campus) {
     return static_cast<std::uint32_t>(std::clamp<std::size_t>(rounds, min_window_rounds, max_window_rounds));
   };
   return {in_range(usual), in_range(most)};
+}
+
+}  // namespace
+
+WindowLimits window_limits(const Campus& campus, const SeriesRuns& runs) {
+  return limits_for(campus, round_bytes_by_relay(campus, runs));
 }
 
 LinkRates rates_from_survey(const Campus& campus, const Echo& findings) {
@@ -194,7 +197,7 @@ RoundSet ends_of_half_heard_links(const Campus& campus, const Echo& findings) {
   return ends;
 }
 
-std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, const Plan& plan,
+std::vector<Orders> orders_for(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates, const Plan& plan,
                                double least_rounds_per_s) {
   const PacketTimes packet_times(campus, rates);
   std::vector<Orders> orders(campus.nodes.size());
@@ -205,8 +208,9 @@ std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, con
     if (home != no_node && home != campus.segments[segment].relays.front())
       orders[home].guests.push_back(segment);
   }
-  count_parent_links(campus, orders);
-  const Tempo tempo = tempo_for(campus, std::max(plan.rounds_per_s, least_rounds_per_s), path_time);
+  const std::vector<std::size_t> own_bytes = round_bytes_by_relay(campus, runs);
+  count_parent_links(campus, own_bytes, orders);
+  const Tempo tempo = tempo_for(limits_for(campus, own_bytes), std::max(plan.rounds_per_s, least_rounds_per_s), path_time);
   for (NodeId node = 0; node < orders.size(); ++node) {
     orders[node].relay = node;
     orders[node].tempo = tempo;

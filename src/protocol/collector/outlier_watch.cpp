@@ -67,19 +67,27 @@ std::vector<std::vector<SensorId>> sensors_by_series(const Campus& campus) {
   return series;
 }
 
-void OutlierWatch::advance(const std::shared_ptr<const Campus>& campus, const SampleBoard& board,
-                           Micros now) {
+void OutlierWatch::advance(const PreparedCampus& prepared, const SampleBoard& board, Micros now) {
+  const std::shared_ptr<const Campus>& campus = prepared.campus;
   if (campus != campus_) {
     campus_ = campus;
-    series_ = sensors_by_series(*campus);
+    const SeriesId next_series = next_run_ < runs_.size() ? runs_[next_run_].series : 0;
+    runs_ = prepared.runs;
+    std::ranges::sort(runs_, {}, &SeriesRun::series);
+    next_run_ = std::ranges::lower_bound(runs_, next_series, {}, &SeriesRun::series) - runs_.begin();
     std::erase_if(far_, [&](const auto& item) {
       return item.first >= campus->sensors.size() || campus->sensors[item.first].retired();
     });
   }
-  if (next_series_ >= series_.size()) next_series_ = 0;
-  for (std::size_t judged = 0; judged < sensors_in_turn && next_series_ < series_.size(); ++next_series_) {
-    judge(series_[next_series_], board, now);
-    judged += series_[next_series_].size();
+  if (next_run_ >= runs_.size()) next_run_ = 0;
+  std::vector<SensorId> sensors;
+  for (std::size_t judged = 0; judged < sensors_in_turn && next_run_ < runs_.size(); judged += sensors.size()) {
+    sensors.clear();
+    for (const SeriesId series = runs_[next_run_].series;
+         next_run_ < runs_.size() && runs_[next_run_].series == series; ++next_run_) {
+      for (SensorId id = runs_[next_run_].first; id < runs_[next_run_].end; ++id) sensors.push_back(id);
+    }
+    judge(sensors, board, now);
   }
 }
 

@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "model/campus/campus.h"
 #include "protocol/collector/sample_board.h"
+#include "protocol/ledger/prepared_campus.h"
 
 namespace grove {
 
@@ -39,7 +39,7 @@ class OutlierWatch {
   static constexpr Micros least_time = 120 * second;
 
   // Judges the next few series, so that no call takes long on any campus.
-  void advance(const std::shared_ptr<const Campus>& campus, const SampleBoard& board, Micros now);
+  void advance(const PreparedCampus& prepared, const SampleBoard& board, Micros now);
   // The farthest first.
   std::vector<Outlier> outliers() const;
 
@@ -47,8 +47,8 @@ class OutlierWatch {
   void judge(std::span<const SensorId> sensors, const SampleBoard& board, Micros now);
 
   std::shared_ptr<const Campus> campus_;
-  std::vector<std::vector<SensorId>> series_;
-  std::size_t next_series_ = 0;
+  SeriesRuns runs_;  // In order of series.
+  std::size_t next_run_ = 0;
   std::map<SensorId, Outlier> far_;
 };
 

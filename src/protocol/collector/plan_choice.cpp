@@ -33,10 +33,10 @@ const Plan& PlanChoice::adopt(Plan plan) {
 }
 
 std::optional<Plan> PlanChoice::choose(const Situation& situation, Micros now) {
-  const auto& [campus, rates, survey_time] = situation;
+  const auto& [campus, runs, rates, survey_time] = situation;
   study_whole_campus(situation);
   plans_.study(campus, rates);
-  Plan mended = mend_plan(*campus, rates, base_);
+  Plan mended = mend_plan(*campus, runs, rates, base_);
   const Plan* best = plans_.find(*campus, rates);
   if (better_plan_due(situation, mended) <= now) return adopt(*best);
   if (best != nullptr || clear_gain * mended.rounds_per_s >= base_.rounds_per_s || carries_load(mended))
@@ -47,7 +47,7 @@ std::optional<Plan> PlanChoice::choose(const Situation& situation, Micros now) {
 }
 
 Micros PlanChoice::better_plan_due(const Situation& situation, const Plan& in_use) const {
-  const auto& [campus, rates, survey_time] = situation;
+  const auto& [campus, runs, rates, survey_time] = situation;
   const Plan* best = plans_.find(*campus, rates);
   if (best == nullptr || best->trees == base_.trees || best->trees == in_use.trees) return never;
   // With every link whole the plan will last, so even shallower trees at the same rate are worth the change.

@@ -12,6 +12,7 @@ class PlanChoice {
  public:
   struct Situation {
     std::shared_ptr<const Campus> campus;
+    const SeriesRuns& runs;
     LinkRates rates;         // To plan with.
     Micros survey_time = 0;  // Of the last.
   };

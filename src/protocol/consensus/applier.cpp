@@ -20,7 +20,7 @@ void Applier::restore(const Checkpoint& checkpoint) try {
 }
 
 bool Applier::apply_through(LogIndex index) {
-  if (checkpoint_requested_) checkpoint_if_due();
+  if (checkpoint_requested_ && !checkpoint_if_due()) return true;
   if (applied_.index >= index || !can_apply()) return false;
   const std::vector<StoredEntry> entries = storage_.read(applied_.index + 1, batch_bytes);
   stuck_at_ = entries.empty() ? std::optional(applied_.index) : std::nullopt;
@@ -28,27 +28,30 @@ bool Applier::apply_through(LogIndex index) {
     if (applied_.index == index) break;
     if (!can_apply()) return false;
     if (!entry.content->empty()) {
-      checkpoint_if_due();
+      if (!checkpoint_if_due() || !application_.has_time_left()) return true;
+      if (!application_.is_ready_for(*entry.content)) return can_apply();
       application_.apply(applied_.index + 1, *entry.content);
     }
     applied_ = {entry.term, applied_.index + 1};
     applied_since_checkpoint_bytes_ += entry.weight_bytes();
-    if (checkpoint_requested_) checkpoint_if_due();
+    if (checkpoint_requested_ && !checkpoint_if_due()) return true;
   }
   return !entries.empty() && applied_.index < index;
 }
 
-void Applier::checkpoint_if_due() {
+bool Applier::checkpoint_if_due() {
   const std::size_t interval_bytes =
       std::max(policy_.interval_bytes, min_log_bytes_per_checkpoint_byte * checkpoint_bytes_);
-  if (!checkpoint_requested_ && applied_since_checkpoint_bytes_ < interval_bytes) return;
-  if (applied_ == checkpointed_) return;
+  if (!checkpoint_requested_ && applied_since_checkpoint_bytes_ < interval_bytes) return true;
+  if (applied_ == checkpointed_) return true;
+  if (!application_.has_time_left()) return false;
   Checkpoint checkpoint{applied_, application_.checkpoint()};
   checkpointed_ = applied_;
   checkpoint_bytes_ = checkpoint.state.size();
   applied_since_checkpoint_bytes_ = 0;
   checkpoint_requested_ = false;
   storage_.save_checkpoint(std::move(checkpoint));
+  return true;
 }
 
 }  // namespace grove

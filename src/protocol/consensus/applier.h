@@ -31,7 +31,8 @@ class Applier {
   bool can_apply() const { return application_.is_whole() && application_.can_apply(); }
 
  private:
-  void checkpoint_if_due();
+  // False if one is due and must wait for the next poll.
+  bool checkpoint_if_due();
 
   LogApplication& application_;
   LogStorage& storage_;

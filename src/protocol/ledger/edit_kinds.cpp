@@ -55,6 +55,8 @@ bool changes_tags(const Campus& present, const PreparedCampus& next, const Senso
 
 SensorSet suspects_of_edit(const PreparedCampus& present, const PreparedCampus& next) {
   SensorSet suspects;
+  std::optional<std::array<std::uint32_t, 4>> compared;
+  bool has_other_tags = false;
   auto next_end = next.ends_of_alike_sensors.begin();
   for (SensorId first = 0; const SensorId present_end : present.ends_of_alike_sensors) {
     while (first < present_end) {
@@ -62,8 +64,10 @@ SensorSet suspects_of_edit(const PreparedCampus& present, const PreparedCampus& 
       const SensorId end = std::min(present_end, *next_end);
       const Sensor& before = present.campus->sensors[first];
       const Sensor& after = next.campus->sensors[first];
-      const bool differs = before.series != after.series ||
-                           !has_same_tag_sources(*present.campus, before, *next.campus, after);
+      const std::array sources{before.segment, before.own_tags, after.segment, after.own_tags};
+      if (std::exchange(compared, sources) != sources)
+        has_other_tags = !has_same_tag_sources(*present.campus, before, *next.campus, after);
+      const bool differs = before.series != after.series || has_other_tags;
       for (; first < end; ++first) {
         if (differs || next.namesakes->has_any(first)) suspects.append(first);
       }

@@ -42,6 +42,7 @@ class Ledger {
 
   // Null until the first entry.
   const std::shared_ptr<const Campus>& campus() const { return campus_.campus; }
+  const std::shared_ptr<const PreparedCampus>& prepared_campus() const { return campus_.prepared; }
   // The Unix time of the first entry, or 0 for a log from before format 5.
   Micros founded_unix() const { return founded_unix_; }
   RoundClock clock() const { return clock_; }

@@ -12,13 +12,8 @@ void encode(ByteWriter& out, const SetCampus& command) {
 
 void decode(ByteReader& in, SetCampus& command, std::shared_ptr<const PreparedCampus> expected) {
   const std::string_view stored = as_text(in.blob());
-  if (expected && !stored.empty() && expected->stored == stored) {
-    command.prepared = std::move(expected);
-  } else {
-    auto campus = std::make_shared<const Campus>(decode_numbered(stored));
-    require_format(!campus->is_slice(), "the log has only one site's slice of a campus");
-    command.prepared = std::make_shared<const PreparedCampus>(std::move(campus), std::string(stored));
-  }
+  const bool is_expected = expected && !stored.empty() && expected->stored == stored;
+  command.prepared = is_expected ? std::move(expected) : PreparedCampus::from(stored);
   command.campus = command.prepared->campus;
   decode_all(in, command.lost_ids_end, command.lost_round);
 }
@@ -126,6 +121,22 @@ LogEntry EntryReader::read(ByteView bytes, const std::shared_ptr<const PreparedC
   }
   require_format(in.done(), "a log entry has bytes left over");
   return entry;
+}
+
+std::string_view campus_at_head_of(ByteView entry) try {
+  ByteReader in(entry);
+  if (in.number() != entry_format_version) return {};
+  LogEntry head;
+  decode_all(in, head.opens_chapter, head.term, head.unix_time);
+  for (std::size_t left = in.count(); left > 0; --left) {
+    const std::uint64_t kind = in.number();
+    if (kind == Command(SetCampus()).index()) return as_text(in.blob());
+    if (kind != Command(DoubtClock()).index()) break;
+    decoded<DoubtClock>(in);
+  }
+  return {};
+} catch (const MalformedInput&) {
+  return {};
 }
 
 void EntryReader::save(ByteWriter& out) const { partials_.save(out); }

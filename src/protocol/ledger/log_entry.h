@@ -177,6 +177,9 @@ class EntryWriter {
   SeriesId series_end_ = 0;  // After the highest that the chapter has.
 };
 
+// The stored form of the campus, if the entry begins with an edit. It throws nothing, and needs no reader.
+std::string_view campus_at_head_of(ByteView entry);
+
 // Decodes entries in order, from the start of any chapter. Throws MalformedInput.
 class EntryReader {
  public:

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/errors.h"
 #include "model/campus/alike_sensors.h"
 
 namespace grove {
@@ -10,7 +11,8 @@ PreparedCampus::PreparedCampus(std::shared_ptr<const Campus> whole, std::string 
     : campus(std::move(whole)),
       stored(std::move(stored_form)),
       namesakes(std::make_shared<const Namesakes>(*campus)),
-      ends_of_alike_sensors(grove::ends_of_alike_sensors(*campus, OwnTags::matter)) {
+      ends_of_alike_sensors(grove::ends_of_alike_sensors(*campus, OwnTags::matter)),
+      runs(series_runs(*campus)) {
   for (SensorId first = 0; const SensorId end : ends_of_alike_sensors) {
     const Sensor& sensor = campus->sensors[first];
     if (sensor.retired()) retired.append({first, end});
@@ -19,6 +21,12 @@ PreparedCampus::PreparedCampus(std::shared_ptr<const Campus> whole, std::string 
     }
     first = end;
   }
+}
+
+std::shared_ptr<const PreparedCampus> PreparedCampus::from(std::string_view stored_form) {
+  auto campus = std::make_shared<const Campus>(decode_numbered(stored_form));
+  require_format(!campus->is_slice(), "the log has only one site's slice of a campus");
+  return std::make_shared<const PreparedCampus>(std::move(campus), std::string(stored_form));
 }
 
 }  // namespace grove
