@@ -4,7 +4,8 @@
 Usage: bench/where_time_goes.py SECONDS CAMPUS [OPTION OF grove bench ...]
 
 Each role's line gives its threads' time in cores: computing, in the kernel (mostly sending and waking), and
-ready but waiting for a core. The leader's busiest threads follow, with their share of time on the disk.
+ready but waiting for a core. The kernel keeps the last figure only for threads that are still there at the end.
+The leader's busiest threads follow, with their share of time on the disk.
 """
 import json
 import os
@@ -20,7 +21,8 @@ GROVE = os.environ.get("GROVE", str(Path(__file__).resolve().parents[1] / "build
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 FIGURES = ("rounds_per_s", "share_of_bound", "wrong", "refused", "saved_p50_ms", "saved_p90_ms",
            "saved_p99_ms", "saved_max_ms", "final_p50_ms", "final_p90_ms", "final_p99_ms",
-           "offer_delay_p99_ms", "cores")
+           "offer_delay_p99_ms", "cores", "leader_longest_turn_ms", "relay_peak_rss_mb", "replica_peak_rss_mb",
+           "restarts")
 
 # Seconds of computing, in the kernel, and waiting for a core, and how often it got one.
 Times = tuple[float, float, float, float]
@@ -45,6 +47,16 @@ def snapshot(pids: list[int]) -> dict[Path, Times]:
     return times
 
 
+def process_seconds(pids: list[int]) -> tuple[float, float]:
+    """Computing and in the kernel. A process's own figures include its threads that have ended."""
+    computing = kernel = 0.0
+    for pid in pids:
+        with suppress(OSError):
+            stat = stat_of(Path(f"/proc/{pid}"))
+            computing, kernel = computing + int(stat[11]) / TICKS_PER_S, kernel + int(stat[12]) / TICKS_PER_S
+    return computing, kernel
+
+
 def disk_shares(pids: list[int], seconds: float) -> dict[Path, float]:
     """A thread that waits for the disk is in state D."""
     on_disk: Counter[Path] = Counter()
@@ -66,15 +78,17 @@ def measure(folder: Path, seconds: float) -> list[str]:
     followers = [node["pid"] for node in nodes if node["role"] != "relay" and node["pid"] != leader]
     roles = {"relays": relays, "leader": [leader], "followers": followers}
     lines = []
-    before = {role: (time.monotonic(), snapshot(pids)) for role, pids in roles.items()}
+    before = {role: (time.monotonic(), process_seconds(pids), snapshot(pids)) for role, pids in roles.items()}
     on_disk = disk_shares([leader], seconds)
     for role, pids in roles.items():
-        began, first = before[role]
+        began, first_seconds, first = before[role]
         length = time.monotonic() - began
+        computing, kernel = ((new - old) / length for new, old in zip(process_seconds(pids), first_seconds))
         shares = {thread: [(new - old) / length for new, old in zip(times, first.get(thread, (0, 0, 0, 0)))]
                   for thread, times in snapshot(pids).items()}
-        lines.append("{}: {:.2f} computing, {:.2f} kernel, {:.2f} waiting for a core, {:.0f} turns/s".format(
-            role, *map(sum, zip(*shares.values()))))
+        *_, waiting, turns = map(sum, zip(*shares.values()))
+        lines.append(f"{role}: {computing:.2f} computing, {kernel:.2f} kernel, "
+                     f"{waiting:.2f} waiting for a core, {turns:.0f} turns/s")
         busiest = sorted(shares, key=lambda thread: -sum(shares[thread][:3]))
         if role == "relays":
             count = len(busiest)

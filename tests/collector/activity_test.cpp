@@ -38,6 +38,14 @@ TEST_F(ActivityTest, ASensorIsHeardUnlessItSkippedEveryRound) {
   EXPECT_EQ(of(1).heard_at, now - 5 * second);
 }
 
+TEST_F(ActivityTest, SensorsAreAlikeOnlyIfThePastAndThePresentSecondAgree) {
+  hear_after(0, {{0, 0, 2}});
+  hear_after(5 * second, {{1, 0, 2}});
+  EXPECT_THAT(activity.ends_of_alike(), ::testing::IsSupersetOf<SensorId>({1, 2, 3, max_sensor_ids}));
+  EXPECT_THAT(activity.ends_of_alike(), ::testing::Not(::testing::Contains(5)));
+  EXPECT_TRUE(std::ranges::is_sorted(activity.ends_of_alike()));
+}
+
 TEST_F(ActivityTest, ASilentSensorIsNotHeardThoughSingleSkipsWereDropped) {
   Partial partial = uniform_partial(sensor_range(0, 3), {0, 2});
   partial.silent = sensor_range(1, 2);

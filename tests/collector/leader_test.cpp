@@ -266,6 +266,21 @@ TEST_F(LeaderTest, DecodesNoEditThatItHasProposedInItsStoredForm) {
   EXPECT_EQ(encode_numbered(*copy.collector.ledger().campus()), encode_numbered(*next));
 }
 
+TEST_F(LeaderTest, AnEditBeginsAnEntryThoughARowHasComeWithIt) {
+  report(most, {0, 1});
+  commits = false;
+  auto next = std::make_shared<Campus>(*ledger.campus());
+  ++next->version;
+  rig.collector.propose_campus(next);
+  report(most, {1, 2});
+  std::vector<std::string> at_heads;
+  for (const Bytes& entry : rig.proposed) at_heads.emplace_back(campus_at_head_of(entry));
+  EXPECT_THAT(at_heads, ::testing::ElementsAre("", encode_numbered(*next)));
+  rig.commit();
+  EXPECT_EQ(ledger.frontier(0), 2);
+  EXPECT_EQ(ledger.campus()->version, 2);
+}
+
 TEST_F(LeaderTest, ACheckpointKeepsTheTagsThatEditsHaveOverwritten) {
   for (const char* tenant : {"acme", "beta"}) {
     auto next = std::make_shared<Campus>(*ledger.campus());
@@ -281,6 +296,8 @@ TEST_F(LeaderTest, ACheckpointKeepsTheTagsThatEditsHaveOverwritten) {
   };
   EXPECT_THAT((std::array{tenant_in(1), tenant_in(2), tenant_in(3)}),
               ::testing::ElementsAre("", "acme", "beta"));
+  for (const TagHistory::Change& change : copy.collector.tag_history()->changes_of("tenant"))
+    EXPECT_EQ(sensor_range(change.first, change.end), most);
 }
 
 struct TakeoverTest : LeaderTest {

@@ -1,1 +1,1 @@
-grove_test(replica grove_collector)
+grove_test(replica grove_collector grove_replica)

@@ -44,9 +44,11 @@ ResultsWatcher::ResultsWatcher(ApiAddresses addresses, const Campus& campus, con
   for (std::size_t replica = 0; replica < addresses_.urls.size(); ++replica) {
     threads_.emplace_back([this, replica] { keep_trying(only(replica), &ResultsWatcher::follow_notices); });
   }
-  for (const auto step : {&ResultsWatcher::follow_rounds, &ResultsWatcher::poll_status}) {
-    threads_.emplace_back([this, step] { keep_trying(addresses_, step); });
-  }
+  threads_.emplace_back([this] { keep_trying(addresses_, &ResultsWatcher::follow_rounds); });
+  threads_.emplace_back([this] {
+    for (std::size_t replica = 0; replica < addresses_.urls.size(); ++replica) note_first_counts(replica);
+    keep_trying(addresses_, &ResultsWatcher::poll_status);
+  });
 }
 
 ApiAddresses ResultsWatcher::only(std::size_t replica) const {
@@ -123,6 +125,16 @@ void ResultsWatcher::LeadersCount::note(unsigned replica, std::uint64_t count) {
   const std::uint64_t before = std::exchange(by_replica[replica], count);
   // A restarted replica counts from 0 again.
   if (!is_first_status) total += count >= before ? count - before : count;
+}
+
+// A replica that led while the cluster started has counted that start, and may lead again.
+void ResultsWatcher::note_first_counts(std::size_t replica) try {
+  const nlohmann::json status = ApiClient(only(replica), live_patience).status();
+  if (!status.contains("plan")) return;
+  epochs_.by_replica[status["replica"]["number"]] = status["plan"]["epochs_started"];
+  restarts_.by_replica[status["replica"]["number"]] = status["plan"]["restarts"];
+} catch (const std::exception&) {
+  return;  // The statuses that follow report what is wrong.
 }
 
 // The status dates turns by whole seconds, so those of about a second around the measured time may count.

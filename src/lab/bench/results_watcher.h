@@ -39,7 +39,7 @@ class ResultsWatcher {
     Micros at = 0;
   };
 
-  // Something that each replica counts while it leads, added up from the first status on.
+  // Something that each replica counts while it leads, added up from its first status on.
   struct LeadersCount {
     std::map<unsigned, std::uint64_t> by_replica;
     std::atomic<std::uint64_t> total = 0;
@@ -51,6 +51,7 @@ class ResultsWatcher {
   void keep_trying(const ApiAddresses& addresses, void (ResultsWatcher::*step)(ApiClient&));
   void follow_notices(ApiClient& client);
   void follow_rounds(ApiClient& client);
+  void note_first_counts(std::size_t replica);
   void poll_status(ApiClient& client);
   void note_turns(std::span<const Micros> longest_by_second, Micros time);
   void sample_provisional(ApiClient& client, RoundRange rounds);

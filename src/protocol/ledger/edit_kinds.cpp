@@ -57,6 +57,7 @@ SensorSet suspects_of_edit(const PreparedCampus& present, const PreparedCampus& 
   SensorSet suspects;
   std::optional<std::array<std::uint32_t, 4>> compared;
   bool has_other_tags = false;
+  std::span<const SensorRange> edited = next.edited.ranges();  // Only these can have namesakes.
   auto next_end = next.ends_of_alike_sensors.begin();
   for (SensorId first = 0; const SensorId present_end : present.ends_of_alike_sensors) {
     while (first < present_end) {
@@ -68,9 +69,13 @@ SensorSet suspects_of_edit(const PreparedCampus& present, const PreparedCampus& 
       if (std::exchange(compared, sources) != sources)
         has_other_tags = !has_same_tag_sources(*present.campus, before, *next.campus, after);
       const bool differs = before.series != after.series || has_other_tags;
-      for (; first < end; ++first) {
-        if (differs || next.namesakes->has_any(first)) suspects.append(first);
+      while (!edited.empty() && edited.front().end <= first) edited = edited.subspan(1);
+      if (differs || (!edited.empty() && edited.front().first < end)) {
+        for (SensorId id = first; id < end; ++id) {
+          if (differs || next.namesakes->has_any(id)) suspects.append(id);
+        }
       }
+      first = end;
     }
   }
   return suspects;

@@ -69,7 +69,7 @@ def test_the_troubled_load_holds_every_round_open_and_loses_nothing(tmp_path: Pa
     assert all(outage["sensors"] == SENSORS_PER_SITE and outage["drained_s"] > 0
                for outage in figures["outages"])
     assert ["<leader>" in fault["fault"] for fault in figures["faults"]] == [False, True]
-    assert figures["epochs"] >= max(figures["restarts"], 1) and figures["saved_p99_ms"] > 0
+    assert figures["epochs"] >= 1 and figures["restarts"] == 0 and figures["saved_p99_ms"] > 0
 
 
 def test_wide_links_add_their_round_trips_to_the_waits(tmp_path: Path) -> None:
