@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a command, such as `grove bench`, and says what its collectors did in the longest turns of their loops.
+"""Runs a command, such as `grove bench`, and says what its replicas did in their loops' longest turns.
 
 It needs `scripts/build turn_sampler`. A turn is shown as a tree of functions, each with its milliseconds.
 """
@@ -37,8 +37,9 @@ class Turn:
 
 @functools.cache
 def symbols_of(program: str) -> list[tuple[int, str]]:
-    lines = (line for more in ([], ["--dynamic"]) for line in subprocess.run(
-        ["nm", "--demangle", "--defined-only", *more, program], capture_output=True, text=True).stdout.splitlines())
+    command = ["nm", "--demangle", "--defined-only", program]
+    lines = (line for each in (command, [*command, "--dynamic"])
+             for line in subprocess.run(each, capture_output=True, text=True).stdout.splitlines())
     return sorted((int(line[:16], 16), line[19:]) for line in lines if line[17] in "tTwW")
 
 
@@ -89,19 +90,20 @@ def print_tree(stacks: Counter[Stack], least_ms: float, depth: int = 0) -> None:
                 break
             chain.append(name)
             below = Counter({stack[1:]: gaps for stack, gaps in below.items() if stack[:1] == (name,)})
-        print(f"{'  ' * depth}{total}", " > ".join([name for name in chain if not name.startswith("std::")][-3:] or chain[:1]))
+        telling = [name for name in chain if not name.startswith("std::")]
+        print(f"{'  ' * depth}{total}", " > ".join(telling[-3:] or chain[:1]))
         print_tree(below, least_ms, depth + 1)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--turns", type=int, default=5, help="how many to show")
-    parser.add_argument("--least", type=float, default=0.08, help="the least share of its turn that a line stands for")
+    parser.add_argument("--least", type=float, default=0.08, help="a line's least share of its turn")
     parser.add_argument("--after", type=float, default=0, help="leave out the turns before this second")
     parser.add_argument("--before", type=float, default=math.inf, help="leave out those after this second")
-    parser.add_argument("--within", default="", help="show only turns that ran a function with this in its name")
-    parser.add_argument("--by-cpu", action="store_true", help="count only processor time, as on a busy machine")
-    parser.add_argument("--keep", type=Path, help="a folder for the samples, which are shown again if there is no command")
+    parser.add_argument("--within", default="", help="show only turns in a function of this name")
+    parser.add_argument("--by-cpu", action="store_true", help="count only processor time")
+    parser.add_argument("--keep", type=Path, help="a folder for samples, to show again with no command")
     parser.add_argument("command", nargs=argparse.REMAINDER)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
@@ -116,7 +118,8 @@ def main() -> int:
              if options.after <= (turn.ended_ms - first_ms) / 1000 <= options.before
              and any(options.within in name for stack in turn.stacks() for name in stack))
     for turn in itertools.islice(shown, options.turns):
-        print(f"== {turn.length_ms} ms in process {turn.process.pid}, at {(turn.ended_ms - first_ms) / 1000:.1f} s")
+        ended_s = (turn.ended_ms - first_ms) / 1000
+        print(f"== {turn.length_ms} ms in process {turn.process.pid}, at {ended_s:.1f} s")
         print_tree(turn.stacks(), options.least * turn.length_ms)
     return status
 

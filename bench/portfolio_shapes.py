@@ -44,7 +44,8 @@ def deep(campus: Campus) -> None:
 
 def large_sites(campus: Campus) -> None:
     """Many buildings share a site, whose one uplink has the rate of all theirs."""
-    site_of = {name: f"site{index // BUILDINGS_IN_A_LARGE_SITE}" for index, name in enumerate(floors_by_building(campus))}
+    site_of = {name: f"site{index // BUILDINGS_IN_A_LARGE_SITE}"
+               for index, name in enumerate(floors_by_building(campus))}
     uplinks: dict[str, dict[str, Any]] = {}
     for link in campus["links"]:
         if site := site_of.get(link["a"]):
@@ -60,9 +61,11 @@ def small_sites(campus: Campus) -> None:
     """Each floor is a site, with an uplink like its building's."""
     buildings = floors_by_building(campus)
     floors = {floor for names in buildings.values() for floor in names}
-    uplinks = [{**link, "a": floor, "mbps": 0.128} for link in campus["links"] for floor in buildings.get(link["a"], [])]
+    uplinks = [{**link, "a": floor, "mbps": 0.128}
+               for link in campus["links"] for floor in buildings.get(link["a"], [])]
     campus["relays"] = [name for name in campus["relays"] if name not in buildings]
-    campus["links"] = [link for link in campus["links"] if link["a"] not in floors and link["a"] not in buildings] + uplinks
+    replaced = floors | buildings.keys()
+    campus["links"] = [link for link in campus["links"] if link["a"] not in replaced] + uplinks
     for segment in campus["segments"]:
         segment["relays"].pop()
         segment["x-gateway"] = segment["relays"][0]
@@ -72,7 +75,8 @@ def crossing(campus: Campus) -> None:
     """Series belong to tenants, each of whom has floors in many sites."""
     sensors = sum(entry["count"] for segment in campus["segments"] for entry in segment["sensors"])
     tenants = range(max(sensors // SENSORS_OF_A_TENANT, 2))
-    picks = random.Random(1).choices(tenants, [1 / (rank + 10) for rank in tenants], k=len(campus["segments"]))
+    sizes = [1 / (rank + 10) for rank in tenants]
+    picks = random.Random(1).choices(tenants, sizes, k=len(campus["segments"]))
     for segment, tenant in zip(campus["segments"], picks):
         segment["tags"]["tenant"] = f"tenant{tenant}"
     campus["group_by"] = ["tenant"]

@@ -4,7 +4,7 @@
 Usage: bench/where_time_goes.py SECONDS CAMPUS [OPTION OF grove bench ...]
 
 Each role's line gives its threads' time in cores: computing, in the kernel (mostly sending and waking), and
-ready but waiting for a core. The kernel keeps the last figure only for threads that are still there at the end.
+ready but waiting for a core. The last figure leaves out threads that ended meanwhile.
 The leader's busiest threads follow, with their share of time on the disk.
 """
 import json
@@ -21,8 +21,8 @@ GROVE = os.environ.get("GROVE", str(Path(__file__).resolve().parents[1] / "build
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 FIGURES = ("rounds_per_s", "share_of_bound", "wrong", "refused", "saved_p50_ms", "saved_p90_ms",
            "saved_p99_ms", "saved_max_ms", "final_p50_ms", "final_p90_ms", "final_p99_ms",
-           "offer_delay_p99_ms", "cores", "leader_longest_turn_ms", "relay_peak_rss_mb", "replica_peak_rss_mb",
-           "restarts")
+           "offer_delay_p99_ms", "cores", "leader_longest_turn_ms", "relay_peak_rss_mb",
+           "replica_peak_rss_mb", "restarts")
 
 # Seconds of computing, in the kernel, and waiting for a core, and how often it got one.
 Times = tuple[float, float, float, float]

@@ -94,7 +94,8 @@ class TwoLedgers : testing::LedgerRig {
     Bytes entry;
     time_job("an edit: the ledger that is ahead", [&] { ledger.apply(edit.front(), now); });
     time_job("an edit: writing its entry", [&] { entry = writer_.write(1, now, edit); });
-    time_job("an edit: preparing it, off the loop", [&] { state_.expect(PreparedCampus::from(campus_at_head_of(entry))); });
+    time_job("an edit: preparing it, off the loop",
+             [&] { state_.expect(PreparedCampus::from(campus_at_head_of(entry))); });
     time_job("an edit: applying its entry", [&] { state_.apply_entry(++index_, entry); });
     time_job("an edit: completeness after it", [&] { state_.ledger().complete_below(); });
     time_job("an edit: cohorts of the ledger that is ahead",

@@ -67,7 +67,8 @@ void Network::add_arcs(const Campus& campus, const LinkRates& rates) {
 void Network::place_segments(const Campus& campus, const SeriesRuns& runs) {
   std::vector<double> segment_bits(campus.segments.size());
   for (const SeriesRun& run : runs)
-    segment_bits[run.segment] += run.size() * whole_byte_bits(campus.metrics[campus.series[run.series].metric].steps);
+    segment_bits[run.segment] +=
+        run.size() * whole_byte_bits(campus.metrics[campus.series[run.series].metric].steps);
   for (const Segment& segment : campus.segments) {
     const double bits = segment_bits[home.size()];
     const auto relay = std::ranges::find_if(segment.relays, [&](NodeId node) { return has_path[node]; });

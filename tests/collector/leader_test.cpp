@@ -226,7 +226,8 @@ TEST(Allowance, WeighsBands) {
     campus.series.push_back({});
     campus.segments[0].sensors.push_back(id);
   }
-  EXPECT_LT(std::size_t{window_limits(campus, series_runs(campus)).most} * 1000 * 64 * sizeof(std::uint32_t), 200'000'000);
+  EXPECT_LT(std::size_t{window_limits(campus, series_runs(campus)).most} * 1000 * 64 * sizeof(std::uint32_t),
+            200'000'000);
 }
 
 TEST(Orders, GiveALargeSiteAmongManySmallOnesALargeShare) {
@@ -273,9 +274,9 @@ TEST_F(LeaderTest, AnEditBeginsAnEntryThoughARowHasComeWithIt) {
   ++next->version;
   rig.collector.propose_campus(next);
   report(most, {1, 2});
-  std::vector<std::string> at_heads;
-  for (const Bytes& entry : rig.proposed) at_heads.emplace_back(campus_at_head_of(entry));
-  EXPECT_THAT(at_heads, ::testing::ElementsAre("", encode_numbered(*next)));
+  ASSERT_THAT(rig.proposed, SizeIs(2));
+  EXPECT_EQ(campus_at_head_of(rig.proposed[0]), "");
+  EXPECT_EQ(campus_at_head_of(rig.proposed[1]), encode_numbered(*next));
   rig.commit();
   EXPECT_EQ(ledger.frontier(0), 2);
   EXPECT_EQ(ledger.campus()->version, 2);

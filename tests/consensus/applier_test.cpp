@@ -9,7 +9,8 @@ namespace {
 
 using ::testing::ElementsAre;
 
-// It has time for one entry or one checkpoint in each poll. Each entry is one byte, and its state all of those.
+// It has time for one entry or one checkpoint in each poll. Each entry is one byte, and its state all of
+// those.
 struct ApplierTest : ::testing::Test, LogApplication {
   ApplierTest() {
     for (const std::uint8_t byte : {10, 20, 30}) disk.append({1, std::make_shared<const Bytes>(1, byte)});

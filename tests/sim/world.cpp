@@ -96,7 +96,9 @@ void World::set_loss(const Host& host, std::uint64_t one_in) {
 }
 
 double World::rounds_per_s_without(std::initializer_list<NodeId> lost) {
-  return mend_plan(*campus, series_runs(*campus), rates_without(*campus, lost), leader()->collector().ledger().plan()).rounds_per_s;
+  return mend_plan(*campus, series_runs(*campus), rates_without(*campus, lost),
+                   leader()->collector().ledger().plan())
+      .rounds_per_s;
 }
 
 ReplicaNode* World::leader() {

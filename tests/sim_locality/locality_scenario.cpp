@@ -153,8 +153,9 @@ class Trial {
   // This is the longest wait and not a percentile, so it includes the one hold that misses the leaf.
   Micros allowance() {
     const Ledger& ledger = world_.leader()->collector().ledger();
-    const std::vector<TreeRole> roles =
-        orders_for(*ledger.campus(), ledger.prepared_campus()->runs, ledger.link_rates(), ledger.plan())[collector_node].trees;
+    const std::vector<TreeRole> roles = orders_for(*ledger.campus(), ledger.prepared_campus()->runs,
+                                                   ledger.link_rates(), ledger.plan())[collector_node]
+                                            .trees;
     return (20 + std::ranges::max(roles, {}, &TreeRole::hold_ms).hold_ms) * millisecond;
   }
 

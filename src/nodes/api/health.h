@@ -34,7 +34,7 @@ struct LoopState {
   Micros now = 0;  // By the leader's clock, like the log's times.
   ClockDoubt clock_doubt;
   std::vector<Micros> longest_turns;  // As ApiHost gives them.
-  std::string link_use;  // As the Collector gives it.
+  std::string link_use;               // As the Collector gives it.
   std::map<ReplicaId, std::string> peer_urls;
   std::map<ReplicaId, std::string> peer_releases;
   std::map<ReplicaId, std::string> backup_troubles;

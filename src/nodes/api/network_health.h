@@ -26,8 +26,8 @@ struct LinkHealth {
 struct NetworkHealth {
   NetworkHealth() = default;
   // `rates` and `plan` are empty while a new campus waits for its first plan.
-  NetworkHealth(const Campus& campus, const Plan& plan, const LinkRates& rates,
-                std::string_view coded_use, const std::optional<Bound>& bound);
+  NetworkHealth(const Campus& campus, const Plan& plan, const LinkRates& rates, std::string_view coded_use,
+                const std::optional<Bound>& bound);
 
   std::size_t count_links(LinkHealth::State state) const;
   // Of any link or segment.

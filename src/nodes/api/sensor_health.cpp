@@ -66,7 +66,8 @@ Micros stall_of(const View& view, std::span<const SensorStates::Run> awaited, Mi
   return std::max<Micros>(0, unexplained - least_patience(view.timeline->period));
 }
 
-// Calls visit(SensorRange, const SensorState&, const Activity::Record&) for runs whose sensors differ in nothing that health looks at.
+// Calls visit(SensorRange, const SensorState&, const Activity::Record&) for runs whose sensors differ in
+// nothing that health looks at.
 template <class Visit>
 void for_each_alike(std::span<const SensorId> alike_ends, const SensorStates& states,
                     const Activity& activity, Visit visit) {
@@ -120,40 +121,42 @@ SensorHealth::SensorHealth(const View& view, std::span<const SensorId> alike_end
   std::map<SegmentId, Absence> absent;
   std::vector<UnevenSeries> rates(series.size());
   std::vector<SensorId> retired;  // The first of each run.
-  for_each_alike(alike_ends, states, activity, [&](SensorRange run, const SensorState& state, const Activity::Record& record) {
-    const Sensor& sensor = view.campus().sensors[run.first];
-    const std::size_t count = run.end - run.first;
-    if (sensor.retired()) retired.push_back(run.first);
-    if (sensor.retired() && !state.bound) return records.append(run.end, {});
-    records.append(run.end, record);
-    if (state.expected && state.closed_below <= view.final_below) awaited.push_back({run, state});
-    // A gateway owes every round as it ends, but a clock that was put back leaves it ahead. Other sources
-    // hold nothing up until someone has gone past them.
-    const bool owes_rounds =
-        state.bound ? state.frontier <= present_round : state.expected && state.frontier < view.present_end;
-    const Micros patience = least_patience(period) + (state.bound ? gateway_allowance : 0);
-    const bool is_absent =
-        owes_rounds && !state.is_kept_waiting && is_overdue(record.moved_at, patience, now, outage);
-    if (is_absent) {
-      Absence& absence = absent[sensor.segment];
-      absence = {sensor.segment, absence.sensors + count, absence.bound || state.bound,
-                 std::max(absence.since, record.moved_at),
-                 std::min(absence.closed_below, state.closed_below)};
-    } else if (state.bound && !state.is_kept_waiting && state.closed_below < present_round) {
-      const Micros overdue =
-          now - view.timeline->start_of(state.closed_below + 1) - std::min(now, state.lateness) - patience;
-      if (overdue > 0) unsealed[sensor.segment] = std::max(unsealed[sensor.segment], overdue);
-    }
-    if (sensor.retired()) return;
-    expected_count += state.expected ? count : 0;
-    const bool is_quiet = is_silent(record, state.leased && !is_absent, period, now);
-    if (is_quiet) append_ids(silent, run);
-    series[sensor.series] += freshness_of(record, count, is_quiet, now);
-    if (is_quiet || !record.usual_gap) return;
-    UnevenSeries& rate = rates[sensor.series];
-    rate = {sensor.series, std::min(rate.shortest_gap, *record.usual_gap),
-            std::max(rate.longest_gap, sensor.hold == 0 ? *record.usual_gap : 0)};
-  });
+  for_each_alike(alike_ends, states, activity,
+                 [&](SensorRange run, const SensorState& state, const Activity::Record& record) {
+                   const Sensor& sensor = view.campus().sensors[run.first];
+                   const std::size_t count = run.end - run.first;
+                   if (sensor.retired()) retired.push_back(run.first);
+                   if (sensor.retired() && !state.bound) return records.append(run.end, {});
+                   records.append(run.end, record);
+                   if (state.expected && state.closed_below <= view.final_below)
+                     awaited.push_back({run, state});
+                   // A gateway owes every round as it ends, but a clock that was put back leaves it ahead.
+                   // Other sources hold nothing up until someone has gone past them.
+                   const bool owes_rounds = state.bound ? state.frontier <= present_round
+                                                        : state.expected && state.frontier < view.present_end;
+                   const Micros patience = least_patience(period) + (state.bound ? gateway_allowance : 0);
+                   const bool is_absent = owes_rounds && !state.is_kept_waiting &&
+                                          is_overdue(record.moved_at, patience, now, outage);
+                   if (is_absent) {
+                     Absence& absence = absent[sensor.segment];
+                     absence = {sensor.segment, absence.sensors + count, absence.bound || state.bound,
+                                std::max(absence.since, record.moved_at),
+                                std::min(absence.closed_below, state.closed_below)};
+                   } else if (state.bound && !state.is_kept_waiting && state.closed_below < present_round) {
+                     const Micros overdue = now - view.timeline->start_of(state.closed_below + 1) -
+                                            std::min(now, state.lateness) - patience;
+                     if (overdue > 0) unsealed[sensor.segment] = std::max(unsealed[sensor.segment], overdue);
+                   }
+                   if (sensor.retired()) return;
+                   expected_count += state.expected ? count : 0;
+                   const bool is_quiet = is_silent(record, state.leased && !is_absent, period, now);
+                   if (is_quiet) append_ids(silent, run);
+                   series[sensor.series] += freshness_of(record, count, is_quiet, now);
+                   if (is_quiet || !record.usual_gap) return;
+                   UnevenSeries& rate = rates[sensor.series];
+                   rate = {sensor.series, std::min(rate.shortest_gap, *record.usual_gap),
+                           std::max(rate.longest_gap, sensor.hold == 0 ? *record.usual_gap : 0)};
+                 });
   std::ranges::copy_if(rates, std::back_inserter(uneven), [](const UnevenSeries& rate) {
     return rate.longest_gap / uneven_ratio >= rate.shortest_gap;
   });

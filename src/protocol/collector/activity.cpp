@@ -1,5 +1,7 @@
 #include "protocol/collector/activity.h"
 
+#include <ranges>
+
 namespace grove {
 namespace {
 
@@ -120,13 +122,12 @@ Activity::Record Activity::of(SensorId sensor, Round frontier) const {
 }
 
 std::vector<SensorId> Activity::ends_of_alike() const {
-  std::vector<SensorId> ends;
+  std::vector<SensorId> of_heard;
   for (const SensorSet heard = set_of(heard_); const SensorRange range : heard.ranges())
-    ends.insert(ends.end(), {range.first, range.end});
-  const auto of_heard = std::ssize(ends);
-  for (const Run& run : runs_) ends.push_back(run.end);
+    of_heard.insert(of_heard.end(), {range.first, range.end});
+  std::vector<SensorId> ends;
+  std::ranges::set_union(of_heard, runs_ | std::views::transform(&Run::end), std::back_inserter(ends));
   ends.push_back(max_sensor_ids);
-  std::ranges::inplace_merge(ends, ends.begin() + of_heard);
   return ends;
 }
 

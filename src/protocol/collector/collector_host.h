@@ -43,7 +43,8 @@ class CollectorHost {
   virtual bool has_time_left() const { return true; }
   // Before each entry is applied, and before each checkpoint.
   virtual void on_work() {}
-  // Nothing while it prepares this campus off the loop, and can_apply() is false. Null leaves it to the caller.
+  // Nothing while it prepares this campus off the loop, and can_apply() is false. Null leaves it to the
+  // caller.
   virtual std::optional<std::shared_ptr<const PreparedCampus>> prepared(std::string_view /*stored*/) {
     return nullptr;
   }

@@ -37,7 +37,8 @@ class CollectorState {
  protected:
   Ledger ledger_;
   std::vector<Fork> forks_;
-  // The last that this replica has proposed or prepared, which it need not decode when it finds it in the log.
+  // The last that this replica has proposed or prepared, which it need not decode when it finds it in the
+  // log.
   std::weak_ptr<const PreparedCampus> expected_campus_;
 
  private:

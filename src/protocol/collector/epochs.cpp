@@ -159,7 +159,8 @@ void Epochs::start_survey(const Campus& campus, Micros now) {
 }
 
 PlanChoice::Situation Epochs::situation(const Ledger& ledger, const LinkRates& measured) const {
-  return {ledger.campus(), ledger.prepared_campus()->runs, presumed_rates(*ledger.campus(), measured), survey_time_};
+  return {ledger.campus(), ledger.prepared_campus()->runs, presumed_rates(*ledger.campus(), measured),
+          survey_time_};
 }
 
 void Epochs::look_for_better_plan(const Ledger& ledger) {
@@ -236,7 +237,9 @@ Micros Epochs::follow_rates(const Ledger& ledger, Micros now) {
   const auto [step, wake] = rate_watch_.poll(mesh_.rate_news_count(), tempo().window_time(), now);
   if (step == RateWatch::Step::record) {
     const LinkRates rates = rates_from_survey(campus, mesh_.findings());
-    listener_.on_plan({rerate_plan(campus, ledger.prepared_campus()->runs, presumed_rates(campus, rates), ledger.plan()), rates});
+    listener_.on_plan(
+        {rerate_plan(campus, ledger.prepared_campus()->runs, presumed_rates(campus, rates), ledger.plan()),
+         rates});
     host_.note(fmt::format("links have changed their rates: the plan carries {:.1f} rounds/s",
                            ledger.plan().rounds_per_s));
   } else if (step == RateWatch::Step::plan) {

@@ -17,7 +17,8 @@ std::optional<Inheritance> inheritance_from(const Ledger& ledger, std::uint64_t 
   const LinkRates rates = has_plan ? presumed_rates(campus, ledger.link_rates()) : stated_rates(campus);
   Inheritance inheritance{.plan = has_plan ? ledger.plan() : repair_plan(campus, rates, {}),
                           .links_due = replica_started + 2 * longest_dial_gap};
-  inheritance.own = std::move(orders_for(campus, ledger.prepared_campus()->runs, rates, inheritance.plan)[collector_node]);
+  inheritance.own =
+      std::move(orders_for(campus, ledger.prepared_campus()->runs, rates, inheritance.plan)[collector_node]);
   // The log shows all of a relay's links as down before anything that the relay holds is sent again.
   inheritance.members.add({collector_node, collector_node + 1});
   std::vector<bool> has_link(campus.nodes.size());

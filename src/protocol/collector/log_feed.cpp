@@ -26,7 +26,8 @@ bool LogFeed::add(Partial partial, const Feedback::Origin& origin,
 
 void LogFeed::add(Command command, Answer answer) {
   // At the head of an entry, the other replicas can find an edit and prepare it off their loops.
-  if (std::holds_alternative<SetCampus>(command) && ahead_.campus() && !commands_.empty()) propose(last_entry_);
+  if (std::holds_alternative<SetCampus>(command) && ahead_.campus() && !commands_.empty())
+    propose(last_entry_);
   ahead_.apply(command, entry_time());
   commands_.push_back(std::move(command));
   waiters_.by_command.push_back(answer ? Waiter(std::move(answer)) : Waiter());

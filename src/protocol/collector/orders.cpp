@@ -64,8 +64,7 @@ Micros add_tree(const Tree& tree, const PacketTimes& packet_times, std::vector<O
 
 Tempo tempo_for(WindowLimits limits, double rounds_per_s, Micros path_time) {
   const double wanted_s = static_cast<double>(base_window_time + window_per_path_time * path_time) / second;
-  const double rounds =
-      std::clamp<double>(rounds_per_s * wanted_s, min_window_rounds, limits.usual);
+  const double rounds = std::clamp<double>(rounds_per_s * wanted_s, min_window_rounds, limits.usual);
   Tempo tempo;
   tempo.window_rounds = static_cast<std::uint32_t>(rounds);
   tempo.block_rounds =
@@ -81,18 +80,19 @@ std::vector<std::size_t> round_bytes_by_relay(const Campus& campus, const Series
   std::vector<std::size_t> by_relay(campus.nodes.size() + 1, 1);
   std::vector<const Segment*> counted_for(campus.series.size());
   for (const SeriesRun& run : runs) {
-      const Segment& segment = campus.segments[run.segment];
-      if (std::exchange(counted_for[run.series], &segment) == &segment) continue;
-      const Metric& metric = campus.metrics[campus.series[run.series].metric];
-      by_relay[segment.relays.front()] += sums_bytes + (metric.has_extremes ? sizeof(Extremes) : 0) +
-                                          metric.band_edges.size() * sizeof(std::uint32_t);
+    const Segment& segment = campus.segments[run.segment];
+    if (std::exchange(counted_for[run.series], &segment) == &segment) continue;
+    const Metric& metric = campus.metrics[campus.series[run.series].metric];
+    by_relay[segment.relays.front()] += sums_bytes + (metric.has_extremes ? sizeof(Extremes) : 0) +
+                                        metric.band_edges.size() * sizeof(std::uint32_t);
   }
   return by_relay;
 }
 
 // An equal share of the parent's memory would throttle a large site among many small ones. So a link counts
 // only as many as would bring the parent's load if all were like itself.
-void count_parent_links(const Campus& campus, const std::vector<std::size_t>& own_bytes, std::vector<Orders>& orders) {
+void count_parent_links(const Campus& campus, const std::vector<std::size_t>& own_bytes,
+                        std::vector<Orders>& orders) {
   constexpr std::size_t least_links =
       4;  // That share is ample, and a failure then changes few relays' orders.
   std::vector<std::uint32_t> links(orders.size());
@@ -197,8 +197,8 @@ RoundSet ends_of_half_heard_links(const Campus& campus, const Echo& findings) {
   return ends;
 }
 
-std::vector<Orders> orders_for(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates, const Plan& plan,
-                               double least_rounds_per_s) {
+std::vector<Orders> orders_for(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates,
+                               const Plan& plan, double least_rounds_per_s) {
   const PacketTimes packet_times(campus, rates);
   std::vector<Orders> orders(campus.nodes.size());
   Micros path_time = 0;
@@ -210,7 +210,8 @@ std::vector<Orders> orders_for(const Campus& campus, const SeriesRuns& runs, con
   }
   const std::vector<std::size_t> own_bytes = round_bytes_by_relay(campus, runs);
   count_parent_links(campus, own_bytes, orders);
-  const Tempo tempo = tempo_for(limits_for(campus, own_bytes), std::max(plan.rounds_per_s, least_rounds_per_s), path_time);
+  const Tempo tempo =
+      tempo_for(limits_for(campus, own_bytes), std::max(plan.rounds_per_s, least_rounds_per_s), path_time);
   for (NodeId node = 0; node < orders.size(); ++node) {
     orders[node].relay = node;
     orders[node].tempo = tempo;

@@ -27,7 +27,7 @@ RoundSet ends_of_half_heard_links(const Campus& campus, const Echo& findings);
 
 // Each node's part of a plan, by node. Relays with no path have no trees. The tempo suits the plan's rate,
 // or `least_rounds_per_s` if that is higher.
-std::vector<Orders> orders_for(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates, const Plan& plan,
-                               double least_rounds_per_s = 0);
+std::vector<Orders> orders_for(const Campus& campus, const SeriesRuns& runs, const LinkRates& rates,
+                               const Plan& plan, double least_rounds_per_s = 0);
 
 }  // namespace grove

@@ -81,7 +81,8 @@ void OutlierWatch::advance(const PreparedCampus& prepared, const SampleBoard& bo
   }
   if (next_run_ >= runs_.size()) next_run_ = 0;
   std::vector<SensorId> sensors;
-  for (std::size_t judged = 0; judged < sensors_in_turn && next_run_ < runs_.size(); judged += sensors.size()) {
+  for (std::size_t judged = 0; judged < sensors_in_turn && next_run_ < runs_.size();
+       judged += sensors.size()) {
     sensors.clear();
     for (const SeriesId series = runs_[next_run_].series;
          next_run_ < runs_.size() && runs_[next_run_].series == series; ++next_run_) {
