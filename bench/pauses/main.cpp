@@ -64,8 +64,9 @@ class TwoLedgers : testing::LedgerRig {
       time_job("credit", [&] { flow.update(ledger, {tempo}, time); });
     }
     std::size_t bytes = 0;
-    time_job("a checkpoint", [&] { bytes = state_.save().size(); });
-    time_job("the next checkpoint", [&] { state_.save(); });
+    std::function<Bytes()> finish;
+    time_job("a checkpoint", [&] { finish = state_.draft(); });
+    time_job("a checkpoint: finishing it, off the loop", [&] { bytes = finish().size(); });
     fmt::print("{:9.2f} MB  its size\n", static_cast<double>(bytes) / 1e6);
     std::optional<Ledger> copy;
     time_job("a new leader's copy of the ledger", [&] { copy = state_.ledger(); });
@@ -100,7 +101,7 @@ class TwoLedgers : testing::LedgerRig {
     time_job("an edit: completeness after it", [&] { state_.ledger().complete_below(); });
     time_job("an edit: cohorts of the ledger that is ahead",
              [&] { ledger.for_each_cohort([](const Cohort&) {}); });
-    time_job("an edit: a checkpoint after it", [&] { state_.save(); });
+    time_job("an edit: a checkpoint after it", [&] { state_.draft(); });
   }
 
  private:

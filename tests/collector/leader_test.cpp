@@ -282,6 +282,17 @@ TEST_F(LeaderTest, AnEditBeginsAnEntryThoughARowHasComeWithIt) {
   EXPECT_EQ(ledger.campus()->version, 2);
 }
 
+TEST_F(LeaderTest, ADraftOfACheckpointIsNotChangedByLaterEntries) {
+  report(most, {0, 1});
+  const Bytes expected = rig.collector.checkpoint();
+  const std::function<Bytes()> finish = rig.collector.draft_checkpoint();
+  rig.time += 5 * second;
+  report(most, {1, 2});
+  report(few, {0, 2});
+  EXPECT_NE(rig.collector.checkpoint(), expected);
+  EXPECT_EQ(finish(), expected);
+}
+
 TEST_F(LeaderTest, ACheckpointKeepsTheTagsThatEditsHaveOverwritten) {
   for (const char* tenant : {"acme", "beta"}) {
     auto next = std::make_shared<Campus>(*ledger.campus());

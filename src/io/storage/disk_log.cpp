@@ -187,9 +187,13 @@ void DiskLog::start_chore(std::function<void()> work) {
 }
 
 void DiskLog::save_checkpoint(Checkpoint checkpoint) {
+  save_draft(checkpoint.position, [state = std::move(checkpoint.state)]() mutable { return std::move(state); });
+}
+
+void DiskLog::save_draft(LogPosition position, std::function<Bytes()> finish) {
   if (chore_is_running()) return;
   writer_->start_new_segment_soon();
-  start_chore([this, checkpoint = std::move(checkpoint)] { checkpoints_.save(checkpoint); });
+  start_chore([this, position, finish = std::move(finish)] { checkpoints_.save({position, finish()}); });
 }
 
 void DiskLog::save_checkpoint_now(const Checkpoint& checkpoint) {

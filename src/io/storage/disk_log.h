@@ -44,6 +44,7 @@ class DiskLog final : public LogStorage, public LogReader {
   void truncate_after(LogIndex index) override;
   std::vector<StoredEntry> read(LogIndex first, std::size_t enough_bytes) override;
   void save_checkpoint(Checkpoint checkpoint) override;
+  void save_draft(LogPosition position, std::function<Bytes()> finish) override;
   // Unlike that, it waits for the disk, and is never passed over. Throws UserError.
   void save_checkpoint_now(const Checkpoint& checkpoint);
   std::optional<Checkpoint> load_checkpoint(LogIndex index) override;

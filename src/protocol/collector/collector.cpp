@@ -126,9 +126,9 @@ bool Collector::is_ready_for(ByteView entry) {
   return prepared.has_value();
 }
 
-Bytes Collector::checkpoint() const {
+std::function<Bytes()> Collector::draft_checkpoint() const {
   host_.on_work();
-  return save();
+  return draft();
 }
 
 void Collector::apply(LogIndex index, ByteView bytes) {

@@ -24,7 +24,8 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   Micros poll(Micros now) override;
 
   void apply(LogIndex index, ByteView bytes) override;
-  Bytes checkpoint() const override;
+  Bytes checkpoint() const override { return save(); }
+  std::function<Bytes()> draft_checkpoint() const override;
   void restore(LogIndex index, ByteView checkpoint) override;
   bool is_whole() const override { return host_.is_whole(); }
   bool can_apply() const override { return host_.can_apply(); }

@@ -71,19 +71,26 @@ void CollectorState::finish_repeats(AppliedEntry& applied) {
   applied.previews = previews();
 }
 
-Bytes CollectorState::save() const {
-  Bytes bytes;
-  ByteWriter out(bytes);
-  out.number(checkpoint_format_version);
-  ledger_.save(out);
-  reader_.save(out);
-  activity_.save(out);
+// The reader and the activity are large arrays, which take far less time to copy than to encode.
+std::function<Bytes()> CollectorState::draft() const {
+  Bytes head;
+  ByteWriter to_head(head);
+  to_head.number(checkpoint_format_version);
+  ledger_.save(to_head);
+  Bytes tail;
+  ByteWriter out(tail);
   tokens_.save(out);
   encode(out, unknown_owners_);
   tag_history_->save(out);
   encode(out, forks_);
   repeats_.save(out);
-  return bytes;
+  return [bytes = std::move(head), reader = reader_, activity = activity_, tail = std::move(tail)]() mutable {
+    ByteWriter rest(bytes);
+    reader.save(rest);
+    activity.save(rest);
+    rest.raw(tail);
+    return std::move(bytes);
+  };
 }
 
 void CollectorState::load(ByteView checkpoint) {

@@ -24,7 +24,9 @@ class CollectorState {
   Step apply_entry(
       LogIndex index, ByteView bytes, const std::function<void()>& on_plan = [] {}, OwnEntry* own = nullptr);
   void load(ByteView checkpoint);
-  Bytes save() const;
+  Bytes save() const { return draft()(); }
+  // As for LogApplication::draft_checkpoint.
+  std::function<Bytes()> draft() const;
 
   const Ledger& ledger() const { return ledger_; }
   const Activity& activity() const { return activity_; }

@@ -10,7 +10,7 @@ constexpr std::size_t min_log_bytes_per_checkpoint_byte = 16;
 
 void Applier::restore(const Checkpoint& checkpoint) try {
   applied_ = checkpointed_ = checkpoint.position;
-  checkpoint_bytes_ = checkpoint.state.size();
+  *checkpoint_bytes_ = checkpoint.state.size();
   applied_since_checkpoint_bytes_ = 0;
   application_.restore(checkpoint.position.index, checkpoint.state);
 } catch (const MalformedInput& error) {
@@ -41,16 +41,18 @@ bool Applier::apply_through(LogIndex index) {
 
 bool Applier::checkpoint_if_due() {
   const std::size_t interval_bytes =
-      std::max(policy_.interval_bytes, min_log_bytes_per_checkpoint_byte * checkpoint_bytes_);
+      std::max(policy_.interval_bytes, min_log_bytes_per_checkpoint_byte * checkpoint_bytes_->load());
   if (!checkpoint_requested_ && applied_since_checkpoint_bytes_ < interval_bytes) return true;
   if (applied_ == checkpointed_) return true;
   if (!application_.has_time_left()) return false;
-  Checkpoint checkpoint{applied_, application_.checkpoint()};
   checkpointed_ = applied_;
-  checkpoint_bytes_ = checkpoint.state.size();
   applied_since_checkpoint_bytes_ = 0;
   checkpoint_requested_ = false;
-  storage_.save_checkpoint(std::move(checkpoint));
+  storage_.save_draft(applied_, [finish = application_.draft_checkpoint(), bytes = checkpoint_bytes_] {
+    Bytes state = finish();
+    *bytes = state.size();
+    return state;
+  });
   return true;
 }
 

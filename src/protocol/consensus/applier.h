@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "protocol/consensus/log_storage.h"
 #include "protocol/consensus/replicated_log.h"
 
@@ -40,7 +42,8 @@ class Applier {
   std::optional<LogIndex> stuck_at_;
   LogPosition applied_ = log_origin;
   LogPosition checkpointed_ = log_origin;
-  std::size_t checkpoint_bytes_ = 0;
+  // Of the last, and set by the thread that finishes it.
+  std::shared_ptr<std::atomic<std::size_t>> checkpoint_bytes_ = std::make_shared<std::atomic<std::size_t>>(0);
   std::size_t applied_since_checkpoint_bytes_ = 0;
   bool checkpoint_requested_ = false;
 };

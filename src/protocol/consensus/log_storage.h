@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -62,6 +63,10 @@ class LogStorage {
 
   // Of a synced entry. May be left out when the disk is busy or full.
   virtual void save_checkpoint(Checkpoint checkpoint) = 0;
+  // The same, but it may call `finish` for the state on another thread.
+  virtual void save_draft(LogPosition position, std::function<Bytes()> finish) {
+    save_checkpoint({position, finish()});
+  }
   // The newest at or before `index` and not before base(). Null stands for the origin.
   virtual std::optional<Checkpoint> load_checkpoint(LogIndex index) = 0;
   // Moves base() to the newest checkpoint before `index`, if there is one. A crash may undo that.

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "base/bytes.h"
 #include "base/errors.h"
@@ -24,6 +25,10 @@ class LogApplication {
   virtual void apply(LogIndex index, ByteView entry) = 0;
   // The state after the last applied entry.
   virtual Bytes checkpoint() const = 0;
+  // The same, with the slow part left to a function that any thread may call once, while more is applied.
+  virtual std::function<Bytes()> draft_checkpoint() const {
+    return [state = checkpoint()] { return state; };
+  }
   virtual void restore(LogIndex index, ByteView checkpoint) = 0;
   // False while it fetches what a checkpoint leaves out. The replica then neither applies, acknowledges nor
   // votes, so every majority holds all of the past.
