@@ -1,7 +1,8 @@
 #include "protocol/collector/slow_relays.h"
 
-#include <boost/pending/disjoint_sets.hpp>
 #include <set>
+
+#include "planner/network.h"
 
 namespace grove {
 namespace {
@@ -13,13 +14,8 @@ constexpr Micros need_memory = 600 * second;
 constexpr double ample_share = 0.25;
 
 std::size_t segments_with_path(const Campus& campus, const LinkRates& rates) {
-  boost::disjoint_sets_with_storage<> joined(campus.nodes.size());
-  for (std::size_t index = 0; index < rates.size(); ++index) {
-    if (rates[index] > 0) joined.union_set(campus.links[index].a, campus.links[index].b);
-  }
-  const auto has_path = [&](NodeId relay) {
-    return joined.find_set(relay) == joined.find_set(collector_node);
-  };
+  const std::vector<bool> joined = planning::nodes_with_path(campus, rates);
+  const auto has_path = [&](NodeId relay) { return joined[relay]; };
   return std::ranges::count_if(campus.segments, [&](const Segment& segment) {
     return !segment.sensors.empty() && std::ranges::any_of(segment.relays, has_path);
   });
@@ -31,7 +27,7 @@ bool carries_load(const SlowRelays::Situation& situation, const LinkRates& rates
   const double load =
       std::max(rounds_per_s, static_cast<double>(second) / static_cast<double>(campus.round_period));
   return !plan.trees.empty() &&
-         mend_plan(campus, rates, plan).rounds_per_s >= std::min(load, ample_share * plan.rounds_per_s);
+         mend_plan(campus, series_runs(campus), rates, plan).rounds_per_s >= std::min(load, ample_share * plan.rounds_per_s);
 }
 
 }  // namespace
