@@ -187,7 +187,8 @@ void DiskLog::start_chore(std::function<void()> work) {
 }
 
 void DiskLog::save_checkpoint(Checkpoint checkpoint) {
-  save_draft(checkpoint.position, [state = std::move(checkpoint.state)]() mutable { return std::move(state); });
+  save_draft(checkpoint.position,
+             [state = std::move(checkpoint.state)]() mutable { return std::move(state); });
 }
 
 void DiskLog::save_draft(LogPosition position, std::function<Bytes()> finish) {

@@ -26,8 +26,8 @@ bool carries_load(const SlowRelays::Situation& situation, const LinkRates& rates
   const auto& [campus, findings, plan, rounds_per_s] = situation;
   const double load =
       std::max(rounds_per_s, static_cast<double>(second) / static_cast<double>(campus.round_period));
-  return !plan.trees.empty() &&
-         mend_plan(campus, series_runs(campus), rates, plan).rounds_per_s >= std::min(load, ample_share * plan.rounds_per_s);
+  return !plan.trees.empty() && mend_plan(campus, series_runs(campus), rates, plan).rounds_per_s >=
+                                    std::min(load, ample_share * plan.rounds_per_s);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "protocol/consensus/membership.h"
@@ -65,7 +66,7 @@ class LogStorage {
   virtual void save_checkpoint(Checkpoint checkpoint) = 0;
   // The same, but it may call `finish` for the state on another thread.
   virtual void save_draft(LogPosition position, std::function<Bytes()> finish) {
-    save_checkpoint({position, finish()});
+    save_checkpoint({position, std::exchange(finish, nullptr)()});
   }
   // The newest at or before `index` and not before base(). Null stands for the origin.
   virtual std::optional<Checkpoint> load_checkpoint(LogIndex index) = 0;
