@@ -191,6 +191,7 @@ void DiskLog::save_checkpoint(Checkpoint checkpoint) {
              [state = std::move(checkpoint.state)]() mutable { return std::move(state); });
 }
 
+// The future keeps `finish`, so this thread destroys it, and with it any share of what this thread changes.
 void DiskLog::save_draft(LogPosition position, std::function<Bytes()> finish) {
   if (chore_is_running()) return;
   writer_->start_new_segment_soon();

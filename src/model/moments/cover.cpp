@@ -80,11 +80,6 @@ SensorSet series_ids(const Cover& cover) {
   return ids;
 }
 
-const CoverSeries* find_series(const Cover& cover, SeriesId series) {
-  const auto part = std::ranges::lower_bound(cover.series, series, {}, &CoverSeries::series);
-  return part != cover.series.end() && part->series == series ? &*part : nullptr;
-}
-
 CoverRef merge_covers(std::span<const CoverRef> covers) {
   std::vector<SensorRange> ranges;
   std::vector<CoverSeries> series;

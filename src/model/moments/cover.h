@@ -90,10 +90,8 @@ CoverRef make_checked_cover(SensorSet sensors, std::uint64_t incarnation_sum,
 // The same sensors, with only these of the series. Throws MalformedInput if the cover lacks one.
 CoverRef narrow_cover(const Cover& cover, const SensorSet& series);
 SensorSet series_ids(const Cover& cover);
-// Null if the cover lacks it.
-const CoverSeries* find_series(const Cover& cover, SeriesId series);
 
-// The same for ids in increasing order. Each search goes on from the last, so a near one takes a step or two.
+// Finds series in a cover, in increasing order. Each search goes on from the last, so a near one takes a step or two.
 class SeriesFinder {
  public:
   explicit SeriesFinder(const Cover& cover) : series_(cover.series) {}

@@ -98,6 +98,14 @@ void SeriesModels::copy(std::size_t index, const SeriesModels& from, std::size_t
     put_in_lane(group.*forecasts, index % lanes, in_lane(source.*forecasts, from_index % lanes));
 }
 
+void SeriesModels::forget_count(std::size_t index) {
+  if (is_in_lane(index)) {
+    groups_[index / lanes].last_count[index % lanes] = 0;
+  } else {
+    singles_[single_of(index)].model.last_count = 0;
+  }
+}
+
 bool SeriesModels::has_learnt_the_same(const SeriesModels& other) const {
   static_assert(std::has_unique_object_representations_v<ModelGroup>);
   if (this == &other) return true;

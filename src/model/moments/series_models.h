@@ -85,6 +85,8 @@ class SeriesModels {
   SeriesModel get(std::size_t index) const;
   void set(std::size_t index, const SeriesModel& model);
   void copy(std::size_t index, const SeriesModels& from, std::size_t from_index);
+  // Its next record is expected to have no reading.
+  void forget_count(std::size_t index);
 
   // If there are any, each series has a lane. Those of the series that go one by one are not in use.
   std::span<ModelGroup> in_lanes() { return groups_; }
@@ -107,7 +109,8 @@ class SeriesModels {
   RecordOrder order_ = RecordOrder::lanes;
 };
 
-// Its copies are cheap, since they share the models until one changes them. All are for one thread.
+// Its copies are cheap, since they share the models until one changes them. Another thread may read a copy, but
+// only one makes, changes and destroys them.
 class SharedModels {
  public:
   SharedModels() = default;

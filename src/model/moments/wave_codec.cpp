@@ -14,10 +14,12 @@ namespace {
 // In the place of the number of waves.
 constexpr std::size_t as_before = 0;
 
-std::optional<SeriesModel> model_of(SeriesId series, const Cover& cover, const SeriesModels& models) {
-  const CoverSeries* part = find_series(cover, series);
-  return part == nullptr ? std::nullopt : std::optional(models.get(part - cover.series.data()));
-}
+// Where a series may have been learnt. It is asked for series in rising order.
+struct Teacher {
+  SeriesFinder finder;
+  const SeriesModels& models;
+  bool has_same_readings = false;
+};
 
 }  // namespace
 
@@ -33,29 +35,24 @@ WaveCodec::Wave& WaveCodec::carry_over(std::vector<Wave>& former, Round shift) {
                                                                             : Wave{shift});
 }
 
-SeriesModel WaveCodec::nearest_model(SeriesId series, const Cover& cover, const SeriesModels& models) const {
-  for (const Wave& nearer : waves_ | std::views::reverse | std::views::drop(1)) {
-    if (const auto model = model_of(series, *nearer.cover, nearer.models)) return *model;
-  }
-  return *model_of(series, cover, models);
-}
-
 void WaveCodec::set_series(SensorSet series, const Cover& cover, const SeriesModels& models) {
   const Wave& before = waves_.back();
   Wave after{before.shift, std::move(series)};
   after.cover = narrow_cover(cover, after.series);
   after.models = SeriesModels(*after.cover, models.order());
-  std::optional<SeriesFinder> finder;
-  if (before.cover) finder.emplace(*before.cover);
+  std::vector<Teacher> nearest_first;
+  for (const Wave& wave : std::views::reverse(waves_)) {
+    if (wave.cover) nearest_first.push_back({SeriesFinder(*wave.cover), wave.models, &wave == &before});
+  }
+  nearest_first.push_back({SeriesFinder(cover), models});
   for (std::size_t index = 0; index < after.models.size(); ++index) {
-    const SeriesId id = after.cover->series[index].series;
-    if (const std::optional<std::size_t> own = finder ? finder->find(id) : std::nullopt) {
-      after.models.copy(index, before.models, *own);
-      continue;
+    for (Teacher& teacher : nearest_first) {
+      const std::optional<std::size_t> found = teacher.finder.find(after.cover->series[index].series);
+      if (!found) continue;
+      after.models.copy(index, teacher.models, *found);
+      if (!teacher.has_same_readings) after.models.forget_count(index);
+      break;
     }
-    SeriesModel model = nearest_model(id, cover, models);
-    model.last_count = 0;
-    after.models.set(index, model);
   }
   waves_.back() = std::move(after);
 }

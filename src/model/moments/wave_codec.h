@@ -34,7 +34,6 @@ class WaveCodec {
   Wave& carry_over(std::vector<Wave>& former, Round shift);
   // For the last of waves_.
   void set_series(SensorSet series, const Cover& cover, const SeriesModels& models);
-  SeriesModel nearest_model(SeriesId series, const Cover& cover, const SeriesModels& models) const;
 
   std::vector<Wave> waves_;
 };
