@@ -88,6 +88,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [What the portfolio waited for](portfolio-waits.md)
 - [A benchmark that tells the truth about a portfolio](a-benchmark-that-tells-the-truth.md)
 - [The loop pays by leases and runs, not by sensors](walks-on-the-loop.md)
+- [The longest turns of the leader's loop](long-turns.md)
 - [Adding a building to a million sensors](applying-at-scale.md)
 - [A gateway knows only its site](site-slices.md)
 - [A site that is away for a week](a-week-away.md)

@@ -36,8 +36,9 @@ A plain profile added a surprise: the status took 45% of the leader's process. T
 | Followers prepare an edit on a thread. | 145 ms leave the loop. The follower goes on confirming entries. |
 | A thread frees the former campus. | 30 to 40 ms leave the loop. |
 | Each version of the campus has its runs of series. | Mending a plan takes 6.6 ms at full size, and making the orders 7.1 ms. At 0.3 they took 8 to 10 ms each on the busy machine. |
-| The checkpoint's thread encodes the forecasts and the histories. | @CHECKPOINT@ |
-| The status asks only for paths, and looks up a history once for each run. The links' use stays coded until a status needs it. | @STATUS@ |
+| The checkpoint's thread encodes the forecasts and the histories. | They were 60 to 85% of a checkpoint's turn. The ledger's 17 to 25 ms stay on the loop. The copy that replaces them was not timed. |
+| The status asks only for paths, and looks up a history once for each run. The links' use stays coded until a status needs it. | The network was 11% of the leader's process in the profile, the histories 10%, and copying the links' use 3%. No profile was taken afterwards. |
+| A wave finds its nearest forecasts in one pass. | The searches were 6% of the loop. It was not timed afterwards. |
 
 ## Options that I did not take
 
@@ -54,4 +55,39 @@ A plain profile added a surprise: the status took 45% of the leader's process. T
   The forecasts are bounded by a count and not by the campus, so they took 35 ms even at a scale of 0.1.
 - I looked for spare system calls in the relays. A floor's relay makes three for each wake-up, which is the least, and wakes 2.2 times a second.
 
-@RESULTS@
+## Rows that had never been measured
+
+These are of 39b3b02c, before the changes above, at full size on an idle machine of 32 cores. **Each is one run,** with 10 to 20 s of warm-up, which is too short for the loggers of a minute.
+All but the runs at full speed had `--replica-cores 4`. No result was wrong, nothing was refused, no run had a reset, and memory was level.
+
+| load | measured for | result | longest turn, ms |
+| --- | --- | --- | --- |
+| calm, on wide links | 20 s | The p99 was 1.43, 1.44, 1.51 and 2.46 s at round trips of 12, 40, 120 and 600 ms. | 160 |
+| troubled, on wide links, with three kills and an edit | 180 s | The p99 was **11 s**, from one stall. After each kill it was 1.5 s. A storm of 60 s drained in 8.7 s. | **4,580** |
+| loggers at 40 rounds/s | 30 s | The median was 11 s, and the p99 **23 s**. | 441 |
+| `large-sites`, at full speed | 10 s | 199% of the bound | 202 |
+| `crossing`, at full speed | 10 s | 308% of the bound | 167 |
+| `small-sites`, calm | 15 s | The p99 was 1.47 s, with 3.8 cores for the relays and 0.6 for the replicas. | 109 |
+
+**The turn of 4.6 s is not explained.** It came about 20 s into the run, before the storm and any kill, and that run had no sampler. It came neither in a second run of 125 s with the sampler, nor in the half hour below.
+That second run had a noisy host, and so gave the order of the long turns but no verdict: checkpoints came first, then a new leader, epochs, and a round's herd.
+
+**Half an hour of trouble** ran at a scale of 0.1, with all changes but those to checkpoints and waves, on a machine with a load of 100 to 470. It had three kills of the leader, 15 edits and the storm of 10 minutes.
+The p99 was 1.25 s, the storm drained in 5.5 s, and there was no reset. All 182 million readings were right. The leader's longest turn was a checkpoint, at 51 ms.
+The largest relay grew from 31 to 75 MB and did not count as level. Its links' memories of covers fill slowly, up to their limit (*inferred*). The other roles were level.
+
+**Loggers at 40 rounds/s are held back by the leader's loop.** At a scale of 0.3 their p99 was 3.1 s, and the loop took 0.37 of a core. With all replicas on one core the same load had a p99 of 8 s, and
+no link was over 39% full. Decoding and encoding took 40% of the loop, the store's tail 22%, and the ledger 11%. Waves change their series with nearly every partial, so each pays for new forecasts three times.
+
+## What stands in the way
+
+- **The target of 50 ms is not met at full size.** A core's partial of 16,000 series and its waves cannot be split, and one turn can decode one, apply another and encode a third.
+  Cores would have to cut their partials by sites, or waves would have to keep their forecasts by series and not by cover.
+- **A new leader that finds no plan in the log** makes one on its loop, which took 122 ms on the noisy host. That needs an election within a survey of an edit.
+- **The relays' 3.5 cores** need cheaper wake-ups, since their number and their system calls are at the least. A wake-up takes about 130 µs because 12,000 processes share the caches of one machine. A real relay has its own.
+
+## What one leader could serve
+
+At one round a second the loop took 67 ms a second for 300,000 sensors in 14,000 series, before these changes and with a status twice a second. That is 0.22 of a core for the million.
+So one loop would be two thirds full at **3 million sensors in 150,000 series** (*inferred*), and a round's herd would then take 0.6 s of each second. The file's limit of 4 million sensors is about where it is full.
+The cost goes by series and leases, so larger series would allow more sensors. Beyond that, an estate needs several collectors.

@@ -31,8 +31,8 @@ No result was wrong, nothing was refused, and no run had a reset. The commands w
 - **The leader's loop never sleeps at full speed,** though 40% of the machine is idle. It waits for a core for a third of its time, since a convoy wakes all relays at once. It does not wait for the disk. So the loop is
   the next limit (*inferred*), together with the allowance, which stands at its 512 rounds.
 - **The tail has grown** from 0.6 s to 2.3 s. No reading was traced. Thin trees' long runs and the loop's turns of 0.3 s are the likely causes.
-- **At one round a second,** the wait for the row is 1 s of the 1.39, and the herd at the start of each second is the rest. A lost leader no longer shows. The cause of the longest turns has not been traced.
-- The script's sum for the replicas is about half of the benchmark's. It reads only threads that live throughout, and the store's helpers do not (*inferred*).
+- **At one round a second,** the wait for the row is 1 s of the 1.39, and the herd at the start of each second is the rest. A lost leader no longer shows. [The longest turns](long-turns.md) have been traced since. That page also has wide links, loggers and portfolios of other shapes.
+- The script's sum for the replicas is about half of the benchmark's. It then read only threads that lived throughout, and now takes each process's own total.
 
 ## Before the work on speed
 
