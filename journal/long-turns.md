@@ -32,7 +32,6 @@ A plain profile added a surprise: the status took 45% of the leader's process. T
 | change | its own gain |
 | --- | --- |
 | A replica applies for 5 ms, and then hears its peers. | A replay's turns are as long as one entry. |
-| A series weighs 64 bytes more in an entry. | A round's three partials get an entry each. It was not timed alone. |
 | Followers prepare an edit on a thread. | 145 ms leave the loop. The follower goes on confirming entries. |
 | A thread frees the former campus. | 30 to 40 ms leave the loop. |
 | Each version of the campus has its runs of series. | Mending a plan takes 6.6 ms at full size, and making the orders 7.1 ms. At 0.3 they took 8 to 10 ms each on the busy machine. |
@@ -46,7 +45,8 @@ A plain profile added a surprise: the status took 45% of the leader's process. T
 - **Writing the whole checkpoint on a thread while nothing is applied.** The turn would be short, and the readings would wait just as long.
 - **Logging edits and plans by their differences.** A plan's entry costs 1.3 ms, and an edit's 1.1 ms to write. What was slow was decoding and freeing the campus, and threads do that now.
   Differences would change the stored format for no gain on the loop. They would still spare `grove apply` and the followers' threads.
-- **Letting a follower find an edit anywhere in an entry.** Partials can be skipped only by decoding them. So the leader ends the entry before an edit.
+- **Letting a follower find an edit anywhere in an entry.** Partials can be skipped only by decoding them. So the leader ends the entry before an edit of 50,000 sensors or more.
+- **Weighing an entry by its series as well as its bytes.** It gives each core's partial an entry of its own, and it was in the traced runs below. I never timed it alone, and it can move the simulators' draws, so it is on the branch `turns-weights`.
 
 ## Wrong guesses
 

@@ -267,11 +267,17 @@ TEST_F(LeaderTest, DecodesNoEditThatItHasProposedInItsStoredForm) {
   EXPECT_EQ(encode_numbered(*copy.collector.ledger().campus()), encode_numbered(*next));
 }
 
-TEST_F(LeaderTest, AnEditBeginsAnEntryThoughARowHasComeWithIt) {
+TEST_F(LeaderTest, AnEditOfALargeCampusBeginsAnEntryThoughARowHasComeWithIt) {
   report(most, {0, 1});
   commits = false;
-  auto next = std::make_shared<Campus>(*ledger.campus());
-  ++next->version;
+  const auto next = std::make_shared<Campus>(apply_edit(*ledger.campus(), parse_campus(R"({
+    "name": "six", "grace_s": 10, "collector": "collector", "relays": ["r"],
+    "metrics": [{"name": "t", "min": 0, "max": 100, "resolution": 1}],
+    "links": [{"a": "r", "b": "collector", "mbps": 1000}],
+    "segments": [
+      {"name": "a", "relays": ["r"], "mbps": 10, "sensors": [{"name": "a", "metric": "t", "count": 4}]},
+      {"name": "b", "relays": ["r"], "mbps": 10, "sensors": [{"name": "b", "metric": "t", "count": 2}]},
+      {"name": "c", "relays": ["r"], "mbps": 10, "sensors": [{"name": "c", "metric": "t", "count": 50000}]}]})")));
   rig.collector.propose_campus(next);
   report(most, {1, 2});
   ASSERT_THAT(rig.proposed, SizeIs(2));

@@ -6,8 +6,6 @@
 namespace grove {
 namespace {
 
-// Applying a series in a partial or a wave costs far more than applying one more round of it.
-constexpr std::size_t weight_of_a_series = 64;
 constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
 // For each record of the largest window.
 constexpr std::size_t arrived_bytes_per_record = 216;
@@ -15,12 +13,6 @@ constexpr std::size_t arrived_bytes_per_record = 216;
 constexpr std::size_t max_coding_bytes = std::size_t{128} << 20;
 constexpr Micros room_check_gap = 100 * millisecond;
 constexpr Micros shortest_grace_check_gap = 10 * millisecond;
-
-std::size_t weight_of(const Partial& partial) {
-  std::size_t series = partial.cover->series.size();
-  for (const Partial& wave : partial.waves) series += wave.cover->series.size();
-  return partial.size_bytes() + series * weight_of_a_series;
-}
 
 }  // namespace
 
@@ -177,7 +169,7 @@ void Leader::refuse(const Feedback::Origin& origin) {
 void Leader::feed_arrivals(Micros now) {
   for (std::size_t bytes = 0; bytes < target_entry_bytes && !arrivals_.empty(); arrivals_.pop_front()) {
     auto& [partial, origin, coding, time] = arrivals_.front();
-    bytes += weight_of(partial);
+    bytes += partial.size_bytes();
     arrived_bytes_ -= partial.size_bytes();
     if (coding) coding_bytes_ -= coding->size_bytes();
     if (arrivals_before_orders_ > 0) --arrivals_before_orders_;

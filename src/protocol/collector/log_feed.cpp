@@ -3,6 +3,17 @@
 #include "protocol/tuning.h"
 
 namespace grove {
+namespace {
+
+// A campus takes about 0.15 ms for each thousand sensors to decode, so a smaller one holds up no loop.
+constexpr std::size_t least_sensors_of_large_campus = 50'000;
+
+bool is_edit_of_large_campus(const Command& command) {
+  const auto* const edit = std::get_if<SetCampus>(&command);
+  return edit != nullptr && edit->campus->sensors.size() >= least_sensors_of_large_campus;
+}
+
+}  // namespace
 
 Micros LogFeed::entry_time() {
   if (unix_time_) return *unix_time_;
@@ -26,7 +37,7 @@ bool LogFeed::add(Partial partial, const Feedback::Origin& origin,
 
 void LogFeed::add(Command command, Answer answer) {
   // At the head of an entry, the other replicas can find an edit and prepare it off their loops.
-  if (std::holds_alternative<SetCampus>(command) && ahead_.campus() && !commands_.empty())
+  if (is_edit_of_large_campus(command) && ahead_.campus() && !commands_.empty())
     propose(last_entry_);
   ahead_.apply(command, entry_time());
   commands_.push_back(std::move(command));
