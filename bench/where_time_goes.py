@@ -86,7 +86,7 @@ def measure(folder: Path, seconds: float) -> list[str]:
         computing, kernel = ((new - old) / length for new, old in zip(process_seconds(pids), first_seconds))
         shares = {thread: [(new - old) / length for new, old in zip(times, first.get(thread, (0, 0, 0, 0)))]
                   for thread, times in snapshot(pids).items()}
-        *_, waiting, turns = map(sum, zip(*shares.values()))
+        waiting, turns = (sum(share[index] for share in shares.values()) for index in (2, 3))
         lines.append(f"{role}: {computing:.2f} computing, {kernel:.2f} kernel, "
                      f"{waiting:.2f} waiting for a core, {turns:.0f} turns/s")
         busiest = sorted(shares, key=lambda thread: -sum(shares[thread][:3]))

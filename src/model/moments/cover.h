@@ -91,7 +91,8 @@ CoverRef make_checked_cover(SensorSet sensors, std::uint64_t incarnation_sum,
 CoverRef narrow_cover(const Cover& cover, const SensorSet& series);
 SensorSet series_ids(const Cover& cover);
 
-// Finds series in a cover, in increasing order. Each search goes on from the last, so a near one takes a step or two.
+// Finds series in a cover, in increasing order. Each search goes on from the last, so a near one takes a step
+// or two.
 class SeriesFinder {
  public:
   explicit SeriesFinder(const Cover& cover) : series_(cover.series) {}

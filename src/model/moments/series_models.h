@@ -109,8 +109,8 @@ class SeriesModels {
   RecordOrder order_ = RecordOrder::lanes;
 };
 
-// Its copies are cheap, since they share the models until one changes them. Another thread may read a copy, but
-// only one makes, changes and destroys them.
+// Its copies are cheap, since they share the models until one changes them. Another thread may read a copy,
+// but only one makes, changes and destroys them.
 class SharedModels {
  public:
   SharedModels() = default;

@@ -37,8 +37,7 @@ bool LogFeed::add(Partial partial, const Feedback::Origin& origin,
 
 void LogFeed::add(Command command, Answer answer) {
   // At the head of an entry, the other replicas can find an edit and prepare it off their loops.
-  if (is_edit_of_large_campus(command) && ahead_.campus() && !commands_.empty())
-    propose(last_entry_);
+  if (is_edit_of_large_campus(command) && ahead_.campus() && !commands_.empty()) propose(last_entry_);
   ahead_.apply(command, entry_time());
   commands_.push_back(std::move(command));
   waiters_.by_command.push_back(answer ? Waiter(std::move(answer)) : Waiter());
