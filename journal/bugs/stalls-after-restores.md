@@ -62,5 +62,6 @@ None loses a reading. Together they end about 1 run in 15,000.
 | 401735 of 7f2d10e4, and probably 300887 of 61e89058 | A host is given a journal just before a restore, through a segment without sensors, and restarts. That journal is unsure, and no sensor names it, so no person can vouch for it. Any edit ends the wait. | I let `grove retire --unheard` end it, and the seed passed. But a lost edit may have given that segment sensors, and the wait is then what protects their readings. So I took it back. A `KnownIssue` test pins it. |
 | 2000311371 of 61e89058 | A leaving gateway waits for `grove retire --unheard`, while the simulated operator repeats a retirement that is refused. | From its story it is the operator's fault. It is not traced further. |
 | 12061 of another branch | After a restore, a leaving member waits for a partner that has left as a spare. | It is read from its story only. |
+| 2020008013 of 48c9e276 | After a restore, a member that is told to leave never exits, since its partner has gone. Its journal holds no rounds, so nothing else waits. | It is read from its story only. |
 
 Seed 7038809 is probably the simulator's own: a real courier whose copy is behind logs that and ends, where the simulated one ends the run.
