@@ -5,7 +5,7 @@ It found no loss, no double count and no changed final round. It found one wait 
 
 ## Changed tests
 
-Every existing test, simulator check and audit that changed between 39b3b02c and 17e83960 was read. Those that are not listed are as strict as before, or stricter.
+Every existing test, simulator check and audit that changed between 39b3b02c and 3e786179 was read. Those that are not listed are as strict as before, or stricter.
 That includes `tests/audit/trial.py`, where only a message changed, and `mqtt_holds.py`, which now also checks the witness's value.
 
 | change | verdict |
@@ -20,7 +20,7 @@ That includes `tests/audit/trial.py`, where only a message changed, and `mqtt_ho
 
 The program uses the tests' helpers only to start a lab and to delay system calls. Four writers send line protocol to two gateways of two hosts each, and retry at either host. One `grove send` streams a third segment.
 Each series has one sensor of each segment, so relays merge them. Each segment's values have their own two decimal digits, so a sum shows exactly which readings it holds.
-A reader asks a random replica for the last 40 s of results every half second. Three runs had 4,500 series, and the others had 20.
+A reader asks a random replica for the last 40 s of results every half second. One run had 52,000 series, three had 4,500, and the others had 20.
 
 | promise | check |
 | --- | --- |
@@ -32,21 +32,21 @@ A reader asks a random replica for the last 40 s of results every half second. T
 | A host that stops in order lets its partner go on without the uplink. | The partner took writes within 5 s, and mostly within 3 s. A host that had signed over took none while its heir was away. |
 | A new primary takes readings before it has read its backlog. | With 50 million readings in 130 MiB, it answered within 2.7 s. It refused all 2,477 conflicting values, and counted each reading that filled a hole. |
 
-Twenty-two runs had 3.45 million acknowledged readings, and all passed. Their faults were these, partly at the same time:
+Twenty-four runs had 4.07 million acknowledged readings, and all passed. Their faults were these, partly at the same time:
 
 | fault | times |
 | --- | --- |
-| A change between 3, 4 and 5 replicas: plain, killed and repeated, taken back, or with the leader killed | 287 |
-| The leader is killed | 202 |
-| A replica returns with an old or empty disk | 146 |
-| Two of five are killed, paused or wiped | 50 |
-| A power cut leaves one replica dead, with `grove override --all` if there are three | 43 |
+| A change between 3, 4 and 5 replicas: plain, killed and repeated, taken back, or with the leader killed | 299 |
+| The leader is killed | 218 |
+| A replica returns with an old or empty disk | 154 |
+| Two of five are killed, paused or wiped | 54 |
+| A power cut leaves one replica dead, with `grove override --all` if there are three | 46 |
 | The replicas are split on kernel links, in both directions or one, during a change | 27 |
 | Removed replicas run again beside a member whose disk is from their time | 13 |
 | The lead is moved several times, with or without `--never` | 24 |
-| An edit of the campus, with the leader killed | 47 |
+| An edit of the campus, with the leader killed | 55 |
 | A leader, a relay or a host is slowed, or a leader or a relay is paused | 52 |
-| The uplink is cut, a host is stopped or killed, and the hosts return in any order with current, old or empty spools | 98 |
+| The uplink is cut, a host is stopped or killed, and the hosts return in any order with current, old or empty spools | 103 |
 
 As a control, both copies of a journal were destroyed and the gateway was retired. The program then reported the 375 lost readings.
 
@@ -68,7 +68,6 @@ Four put an old spool back as a new folder. The one whose log was read shows tha
 
 ## What was not checked
 
-- Most runs and all scripts used the programs of the five replicas' branch as it landed. Two runs used the branch that decodes edits off the leader's loop, and later ones used 48c9e276. None used the release's last commit.
-- No edit was of 50,000 sensors, from which the leader gives an edit an entry of its own.
+- Most runs and all scripts used the programs of the five replicas' branch as it landed. Four runs used the branch that decodes edits off the leader's loop, and two used 48c9e276. None used the release's last commit.
 - Killing a process keeps its unsynced writes, so no run had a real loss of power.
 - The load was light, so nothing here bears on the rate or on full queues. No run had a restore, and replicas were changed only in labs, not through `grove install`.
