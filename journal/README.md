@@ -25,7 +25,6 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [Convoys: frames, blocks and the allowance, sized together](convoys.md)
 - [One flow control, on what relays measure](measured-load.md)
 - [A link that is slower than stated](slow-links.md)
-- [Slow is a kind of failed](slow-parts.md)
 
 ## Coding and the data path
 
@@ -44,6 +43,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [The processor time of 500 relays at 40 rounds/s](relay-cpu.md)
 - [Why memory was not level](level-memory.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
+- [The leader decodes a record once, on several threads](one-decoding-for-the-log.md)
 
 ## Repairs, failures and elections
 
@@ -57,6 +57,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [A new leader carries on](elections.md)
 - [Of two candidates whose pre-votes cross, one yields](split-votes.md)
 - [A node remembers where a name led, and tries every address](names-and-their-addresses.md)
+- [Slow is a kind of failed](slow-parts.md)
 
 ## The ledger, leases and time
 
@@ -76,9 +77,10 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 
 - [How much of replication to leave to libraft](replication.md)
 - [The log's files](log-storage.md)
-- [Four replicas, and what an empty disk may say](four-replicas.md)
+- [Four replicas, and what an empty disk may say](four-replicas.md). **Partly replaced** by [membership.md](membership.md).
 - [Founding a log once](founding-once.md)
 - [A first folder copied over a replica](two-histories.md)
+- [Five replicas, and changing their number](membership.md)
 
 ## A million sensors
 
@@ -88,11 +90,11 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [What the portfolio waited for](portfolio-waits.md)
 - [A benchmark that tells the truth about a portfolio](a-benchmark-that-tells-the-truth.md)
 - [The loop pays by leases and runs, not by sensors](walks-on-the-loop.md)
-- [The longest turns of the leader's loop](long-turns.md)
 - [Adding a building to a million sensors](applying-at-scale.md)
 - [A gateway knows only its site](site-slices.md)
 - [A site that is away for a week](a-week-away.md)
 - [A gateway that is cut off keeps its connection to the API](cut-off-gateways-keep-a-connection.md)
+- [The longest turns of the leader's loop](long-turns.md)
 
 ## Storing results
 
@@ -109,7 +111,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 ## Queries, tenants and the page
 
 - [Reading results from blocks](reading-blocks.md)
-- [Queries beside DuckDB and VictoriaMetrics](queries-beside-peers.md)
+- [Queries beside DuckDB and VictoriaMetrics](queries-beside-peers.md). **Partly replaced** by [reading-at-full-size.md](reading-at-full-size.md).
 - [Queries that are whole and exact, and alerts that are true](queries-that-are-whole.md)
 - [Readers take turns on half of the processors](readers-take-turns.md)
 - [The HTTP server](http-server.md)
@@ -121,6 +123,10 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [Rounds of unknown owners](rounds-of-unknown-owners.md)
 - [The page polls, and its map is a disc](web-page.md)
 - [Leads on the store, the replicas, queries, tokens and guards](leads-on-results.md)
+- [Reading at full size](reading-at-full-size.md)
+- [Prometheus's query API](query-api.md)
+- [Totals, peaks and increases](meters.md)
+- [The page with thousands of groups, and its last known faults](the-pages-last-faults.md)
 
 ## The gateway and its hosts
 
@@ -139,6 +145,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [Rounds stay open for writers that back off](writers-that-back-off.md)
 - [Line protocol at speed](line-protocol-speed.md)
 - [Small posts, and the loggers' way through the spool](small-posts.md)
+- [A site goes on by itself: a host that stops, and a takeover with a backlog](a-site-goes-on-by-itself.md)
 
 ## Held values
 
@@ -222,6 +229,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [Tests by subject, and the cost of building](tests-by-subject.md)
 - [How each recorded fault of 0.4.0 ended](known-bug-rows.md)
 - [What was kept of the work after 0.4.0](what-was-kept.md)
+- [An independent check of 0.10](independent-check-of-0.10.md)
 
 ## Figures of earlier releases
 

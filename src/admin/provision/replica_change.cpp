@@ -28,9 +28,9 @@ void ask_until(ApiClient& api, unsigned count, Condition is_met) {
         "the collector still has {} replicas, since {}. The change goes on by itself: repeat this command to "
         "finish it",
         answer.at("count").get<unsigned>(),
-        awaited.is_null()
-            ? "no replica that stays can take the lead"
-            : fmt::format("replica {} is away or has yet to catch up, as its log will show", awaited.get<unsigned>())));
+        awaited.is_null() ? "no replica that stays can take the lead"
+                          : fmt::format("replica {} is away or has yet to catch up, as its log will show",
+                                        awaited.get<unsigned>())));
   }
 }
 

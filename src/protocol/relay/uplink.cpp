@@ -11,7 +11,8 @@ constexpr std::size_t max_kept_skips = 256;
 // Bands and extremes take more in memory than they count for in a frame.
 constexpr std::size_t most_memory_per_plain_byte = 4;
 // One link can stand full in a campus that has room. Nothing is left over on it then, and a single round that
-// is aside holds up all later verdicts of its sources. So after this long, what is aside gets half of the link.
+// is aside holds up all later verdicts of its sources. So after this long, what is aside gets half of the
+// link.
 constexpr Micros longest_aside_wait = second;
 constexpr std::int64_t starved_aside_sixteenths = 16;
 
