@@ -79,6 +79,18 @@ The largest relay grew from 31 to 75 MB and did not count as level. Its links' m
 **Loggers at 40 rounds/s are held back by the leader's loop.** At a scale of 0.3 their p99 was 3.1 s, and the loop took 0.37 of a core. With all replicas on one core the same load had a p99 of 8 s, and
 no link was over 39% full. Decoding and encoding took 40% of the loop, the store's tail 22%, and the ledger 11%. Waves change their series with nearly every partial, so each pays for new forecasts three times.
 
+## After the changes
+
+This is 3e786179 at full size on an idle machine, with `--replica-cores 4`. **Each row is one run.** The earlier figures are from other machines, and 3e786179 also has other work on speed.
+
+| load | p99, s | longest turn, ms | cores: relays; replicas |
+| --- | --- | --- | --- |
+| troubled, 40 s | 1.33, from 1.39 | 67, from 219 to 278 | 5.6; 0.60, from 0.64 |
+| calm, 20 s | 1.92 | **2,223** | 5.9; 0.58, from 0.8 |
+
+**The long stall came again,** about 10 s into the calm load, and once more without the sampler. A probe beside it saw no pause of the processors or of `fsync`. Both stalls were in the first run on a fresh machine.
+So the first touch of a huge page is a suspect, since the store's tail takes those on the loop (*inferred*). To find out, run the calm load under `bench/long_turns.py` right after a build on a fresh machine.
+
 ## What stands in the way
 
 - **The target of 50 ms is not met at full size.** A core's partial of 16,000 series and its waves cannot be split, and one turn can decode one, apply another and encode a third.
