@@ -9,7 +9,9 @@ function(plant_in_consensus name file right wrong filter)
   target_compile_options(consensus_${name} PRIVATE -w)
   target_link_libraries(consensus_${name} PRIVATE GTest::gmock GTest::gtest_main grove_consensus)
   add_test(NAME consensus_catches_${name} COMMAND consensus_${name} --gtest_filter=${filter})
-  set_tests_properties(consensus_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "FAILED TEST")
+  # A report of its own would list the expected failures as real ones.
+  set_tests_properties(consensus_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "FAILED TEST"
+                                                            ENVIRONMENT_MODIFICATION GTEST_OUTPUT=unset:)
 endfunction()
 
 plant_in_consensus(two_vouch_for_five restart_rule.cpp

@@ -312,7 +312,9 @@ void HoldKeeper::revoke_end(SensorId sensor, Micros arrival, const ParsedValue& 
   const auto [at, held] = own.timeline.present();
   const Campus& campus = *spool_.campus();
   const MetricId metric = campus.series[campus.sensors[sensor].series].metric;
-  const bool has_own_report = at.round > 0 && own.timeline.last_report_before(at.round + 1) == at.round;
+  // last_report_before() gives 0 for no report too.
+  const bool has_own_report = at.round > 0 ? own.timeline.last_report_before(at.round + 1) == at.round
+                                           : own.timeline.has_report_in(0);
   if (repeats.empty() || own.timeline.is_live() || !has_own_report ||
       own.timeline.value_of(at.round) != held || HeldSensor::steps_of(held) != value.steps ||
       own.metric_of(held) != metric)
