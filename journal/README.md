@@ -236,4 +236,5 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [The figures of 0.3.0, run by run](release-figures.md)
 - [The figures of 0.8.0](figures-of-0.8.0.md)
 - [Release 0.3.0 on real machines](real-machines.md)
+- [A million sensors on real machines](a-million-on-real-machines.md)
 - [Redis Streams as the peer](redis-peer.md)
