@@ -28,8 +28,8 @@ void run_init(const InitArguments& arguments) {
     const Campus campus = Deployment(arguments.dir).campus();
     for (const std::string& note : admin::GatewayPlan(campus).notes()) fmt::print("The {}.\n", note);
     fmt::print(
-        "Run `grove install` on each machine, with its file from {0}/bundles, and then `grove found --dir "
-        "{0}`.\n"
+        "Next, run `grove install --dir {0}`, which installs each machine's bundle over ssh.\n"
+        "If you install the files of {0}/bundles in another way, run `grove found --dir {0}` afterwards.\n"
         "Keep {0}/keys to yourself.\n",
         arguments.dir);
   } else {
