@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import GROVE, ROOT, grove
-from manual_pages import DOCS, code_blocks
+from manual_pages import DOCS, code_blocks, has_lines
 from markdown_links import broken_links, manual_pages
 
 OPTION = re.compile(r"--[a-z][a-z-]*")
@@ -77,6 +77,5 @@ def test_the_tutorial_prints_what_it_says(tmp_path: Path) -> None:
         os.killpg(shell.pid, signal.SIGKILL)
         raise
     printed = (tmp_path / "printed").read_text()
-    for line in "".join(code_blocks("tutorial.md", "text")).splitlines():
-        assert re.search(".*".join(map(re.escape, line.split("..."))), printed), line
+    assert has_lines(printed, "".join(code_blocks("tutorial.md", "text"))), printed
     assert len((tmp_path / "floor-0.csv").read_text().splitlines()) > 1

@@ -1,4 +1,6 @@
 """Throwaway machines, each with a real systemd and ssh server. They share this machine's loopback."""
+import ctypes
+import itertools
 import os
 import subprocess
 from contextlib import ExitStack, contextmanager
@@ -11,6 +13,22 @@ from gateway_harness import free_port
 from harness import ROOT, SERVERS, wait_until
 
 OPERATOR = "grove-operator"
+
+machine_numbers = itertools.count()
+
+
+@contextmanager
+def own_network() -> Iterator[None]:
+    """Moves this thread, and all that it starts, into a new network namespace."""
+    libc, new_network = ctypes.CDLL(None), 0x40000000
+    with open("/proc/self/ns/net") as former:
+        if libc.unshare(new_network) != 0:
+            pytest.skip("this needs root and namespaces")
+        try:
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+            yield
+        finally:
+            assert libc.setns(former.fileno(), new_network) == 0
 
 
 def make_key(file: Path) -> str:
@@ -26,8 +44,12 @@ def own_control_group() -> Optional[Path]:
     return Path(mounts[0]) / own if mounts else None
 
 
-def remove_control_group(group: Path) -> None:
+def wait_until_empty(group: Path) -> None:
     wait_until(lambda: "populated 0" in (group / "cgroup.events").read_text(), "the machine to end")
+
+
+def remove_control_group(group: Path) -> None:
+    wait_until_empty(group)
     for folder, _, _ in os.walk(group, topdown=False):
         os.rmdir(folder)
 
@@ -37,14 +59,15 @@ class Machine:
         parent = own_control_group()
         if parent is None or not os.access(parent, os.W_OK) or os.geteuid() != 0:
             pytest.skip("a machine needs root, namespaces and control groups")
-        self.group = group = parent / f"grove-test-{folder.name}"
+        self.group = group = parent / f"grove-test-{os.getpid()}-{next(machine_numbers)}"
         group.mkdir()
         cleanup.callback(remove_control_group, group)
-        folder.mkdir(parents=True)
+        folder.mkdir(parents=True, exist_ok=True)
         boot = ["unshare", "--mount", "--pid", "--cgroup", "--uts", "--ipc", "--kill-child",
                 "bash", str(ROOT / "tests/e2e/support/boot_machine.sh"), str(folder)]
         holder = cleanup.enter_context(subprocess.Popen(["sh", "-c", 'echo $$ > "$0" && exec "$@"',
                                                          str(group / "cgroup.procs"), *boot]))
+        self.holder = holder
         cleanup.callback(holder.kill)
         children = Path(f"/proc/{holder.pid}/task/{holder.pid}/children")
         self.init = int(wait_until(children.read_text, "the machine to start"))
@@ -57,9 +80,14 @@ class Machine:
         wait_until(lambda: self.run("systemctl", "start", "systemd-journald", check=False).returncode == 0,
                    "its journal")
 
-    def run(self, *command: str, stdin: str = "", check: bool = True) -> "subprocess.CompletedProcess[str]":
+    def destroy(self) -> None:
+        self.holder.kill()
+        wait_until_empty(self.group)
+
+    def run(self, *command: str, stdin: str = "", check: bool = True,
+            timeout_s: float = 60) -> "subprocess.CompletedProcess[str]":
         done = subprocess.run([*self.enter, *command], input=stdin, text=True,
-                              capture_output=True, timeout=60)
+                              capture_output=True, timeout=timeout_s)
         assert done.returncode == 0 or not check, done.stderr
         return done
 
@@ -83,7 +111,7 @@ class Machine:
 
     def units(self) -> dict[str, int]:
         """The process of each of Grove's units that runs."""
-        shown = self.run("systemctl", "show", "--property=Id,MainPID", "grove-*").stdout
+        shown = self.run("systemctl", "show", "--property=Id,MainPID", "grove-*.service").stdout
         units = [dict(line.split("=") for line in block.splitlines())
                  for block in shown.split("\n\n") if block]
         return {unit["Id"].removesuffix(".service"): int(unit["MainPID"])
@@ -92,16 +120,14 @@ class Machine:
 
 class Fleet:
     def __init__(self, cleanup: ExitStack, folder: Path, hosts: list[str]) -> None:
-        self.folder = folder
-        self.machines = {host: Machine(cleanup, folder / host) for host in hosts}
-        port = free_port()
-        key = make_key(folder / "key")
-        known = [f"[{host}]:{port} {machine.serve_ssh(host, port, key)}"
-                 for host, machine in self.machines.items()]
-        (folder / "known_hosts").write_text("".join(known))
-        (folder / "ssh_config").write_text(
-            f"User {OPERATOR}\nPort {port}\nIdentityFile {folder}/key\nIdentitiesOnly yes\n"
-            f"UserKnownHostsFile {folder}/known_hosts\nStrictHostKeyChecking yes\n")
+        self.cleanup, self.folder, self.port = cleanup, folder, free_port()
+        folder.mkdir(parents=True, exist_ok=True)
+        self.operator_key = make_key(folder / "key")
+        self.machines: dict[str, Machine] = {}
+        self.host_keys: dict[str, str] = {}
+        for host in hosts:
+            self.boot(host)
+        (folder / "ssh_config").write_text(self.ssh_settings(folder))
         # The real clients, kept from the settings and keys of whoever runs the tests.
         (folder / "bin").mkdir()
         for client in ("ssh", "sftp"):
@@ -109,6 +135,17 @@ class Fleet:
                 f'#!/bin/sh\nexec /usr/bin/{client} -F {folder}/ssh_config "$@"\n')
             (folder / "bin" / client).chmod(0o755)
         self.path = f"{folder}/bin:{os.environ['PATH']}"
+
+    def boot(self, host: str) -> None:
+        """A new machine at this address."""
+        machine = self.machines[host] = Machine(self.cleanup, self.folder / host)
+        self.host_keys[host] = machine.serve_ssh(host, self.port, self.operator_key)
+        (self.folder / "known_hosts").write_text(
+            "".join(f"[{known}]:{self.port} {key}" for known, key in self.host_keys.items()))
+
+    def ssh_settings(self, key_folder: Path) -> str:
+        return (f"User {OPERATOR}\nPort {self.port}\nIdentityFile {key_folder}/key\nIdentitiesOnly yes\n"
+                f"UserKnownHostsFile {key_folder}/known_hosts\nStrictHostKeyChecking yes\n")
 
     @contextmanager
     def cut_off(self, hosts: list[str]) -> Iterator[None]:

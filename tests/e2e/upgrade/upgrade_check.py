@@ -5,7 +5,6 @@ scripts/test-upgrades does:
     OLD_PACKAGE=grove_0.7.0_amd64.deb python3 -m pytest -s tests/e2e/upgrade/upgrade_check.py
 """
 import csv
-import ctypes
 import json
 import os
 import re
@@ -23,7 +22,7 @@ from typing import Callable, Iterator, Optional, Union
 import pytest
 
 from clusters import Clusters
-from fleet import Fleet
+from fleet import Fleet, own_network
 from gateway_harness import ROUND_MS, Broker, final_below, free_port, now_ms, round_at, spawn
 from harness import GROVE, ROOT, Cluster, Json, own_loopback, small_campus, wait_until
 from site_steps import apply, open_gate, retire_unheard
@@ -267,14 +266,9 @@ class Load:
 
 
 @pytest.fixture
-def own_network() -> Iterator[None]:
-    """Moves the test, and all that it starts, into a new network namespace."""
-    libc, new_network = ctypes.CDLL(None), 0x40000000
-    with open("/proc/self/ns/net") as former:
-        assert libc.unshare(new_network) == 0
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+def separate_network() -> Iterator[None]:
+    with own_network():
         yield
-        assert libc.setns(former.fileno(), new_network) == 0
 
 
 @pytest.fixture
@@ -362,8 +356,8 @@ def test_a_pair_of_hosts_is_upgraded_one_at_a_time(clusters: Clusters, cleanup: 
     print(f"\n{load.end_and_check()} readings count once")
 
 
-def test_a_site_that_is_cut_off_throughout_loses_nothing(own_network: None, clusters: Clusters, old: Path,
-                                                         cleanup: ExitStack, package: Path,
+def test_a_site_that_is_cut_off_throughout_loses_nothing(separate_network: None, clusters: Clusters,
+                                                         old: Path, cleanup: ExitStack, package: Path,
                                                          broker: Broker) -> None:
     port, away = free_port(), [RELAYS[1], GATEWAY_HOST]
     campus = mixed_campus([port, port], broker)
