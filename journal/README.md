@@ -226,6 +226,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [The simulator's operator runs the real commands](the-simulators-operator.md)
 - [Fault tests that changed with the gateway and the store](loosened-tests.md)
 - [Tests that fail by chance](tests-that-fail-by-chance.md)
+- [Running the manual's steps as printed](running-the-manual.md)
 - [Tests by subject, and the cost of building](tests-by-subject.md)
 - [How each recorded fault of 0.4.0 ended](known-bug-rows.md)
 - [What was kept of the work after 0.4.0](what-was-kept.md)
