@@ -8,22 +8,33 @@ namespace {
 
 using namespace chunk;
 
-// Fills the columns that may have anything but zeros, and returns a bit for each of those.
-Word split(const Run& run, std::size_t first, std::size_t size, FieldColumns& columns) {
+struct Split {
+  Word fields = 0;  // A bit for each column that may have anything but zeros.
+  bool has_one_count = true;
+};
+
+// Fills those columns. All but that of the gaps begin with the newest cell.
+Split split(const Run& run, std::size_t first, std::size_t size, FieldColumns& columns) {
   const auto bits = [](Field from, Field to) { return (Word{2} << to) - (Word{1} << from); };
   Word filled = bits(count, half_spread);
-  const Sums* const cells = &run.cells.sums[first];
+  const std::size_t last = first + size - 1;
+  const Sums* const newest = &run.cells.sums[last];
+  const Word newest_count = newest->count;
   Column means;
   Word rare = 0;
+  Word other_counts = 0;
   for (std::size_t i = 0; i < size; ++i) {
-    const Sums sums = cells[i];
-    const Mean mean(static_cast<Word>(sums.sum), sums.count);
+    const Sums& sums = *(newest - i);
+    const Word readings = sums.count;
+    const auto total = static_cast<Word>(sums.sum);
+    const Mean mean(total, readings);
     const Word spread = static_cast<Word>(sums.sum_squares) - mean.least_squares;
-    means[i] = mean.floor;
-    columns[count][i] = sums.count;
-    columns[sum][i] = static_cast<Word>(sums.sum);
-    columns[half_spread][i] = spread / 2;
     rare |= spread % 2 | static_cast<Word>((sums.sum | sums.sum_squares) >> 64) | sums.sum_squares_carry;
+    other_counts |= readings ^ newest_count;
+    means[i] = mean.floor;
+    columns[count][i] = readings;
+    columns[sum][i] = total;
+    columns[half_spread][i] = spread / 2;
   }
   if (const Slot* const slots = &run.slots[first]; slots[size - 1] - slots[0] >= size) {
     filled |= bits(gap, gap);
@@ -32,23 +43,23 @@ Word split(const Run& run, std::size_t first, std::size_t size, FieldColumns& co
   if (!run.cells.extremes.empty()) {
     filled |= bits(below_mean, max_sensor);
     for (std::size_t i = 0; i < size; ++i) {
-      const Extremes extremes = run.cells.extremes[first + i];
+      const Extremes extremes = run.cells.extremes[last - i];
       columns[below_mean][i] = extremes.empty() ? 0 : means[i] - extremes.min;
       columns[above_mean][i] = extremes.empty() ? 0 : extremes.max - means[i];
       columns[min_sensor][i] = SensorId{extremes.min_sensor + 1};  // Nobody is 0.
       columns[max_sensor][i] = SensorId{extremes.max_sensor + 1};
     }
   }
-  if (rare == 0) return filled;
+  if (rare == 0) return {filled, other_counts == 0};
   for (std::size_t i = 0; i < size; ++i) {
-    const Sums sums = cells[i];
+    const Sums sums = *(newest - i);
     const Mean mean(static_cast<Word>(sums.sum), sums.count);
     columns[odd_spread][i] = (static_cast<Word>(sums.sum_squares) - mean.least_squares) % 2;
     columns[sum_high][i] = static_cast<Word>(sums.sum >> 64);
     columns[squares_high][i] = static_cast<Word>(sums.sum_squares >> 64);
     columns[squares_carry][i] = sums.sum_squares_carry;
   }
-  return filled | bits(odd_spread, squares_carry);
+  return {filled | bits(odd_spread, squares_carry), other_counts == 0};
 }
 
 bool all_equal(std::span<const Word> values) {
@@ -68,20 +79,16 @@ Word take_out_usual(std::span<const Word> counts, Column& column) {
   return usual;
 }
 
-void encode_newest_first(std::span<Word> values, Bytes& out) {
-  std::ranges::reverse(values);
-  encode_column(values, out);
-}
-
 }  // namespace
 
 void encode_chunk(const Run& run, std::size_t first, std::size_t end, Bytes& out) {
   const std::size_t size = end - first;
   GROVE_ASSERT(first < end && size <= max_column_size && run.cells.band_count <= max_bands);
   FieldColumns columns;
-  Header header{.fields = split(run, first, size, columns), .band_count = run.cells.band_count};
+  const auto [fields, has_one_count] = split(run, first, size, columns);
+  Header header{.fields = fields, .band_count = run.cells.band_count};
   const auto values = [&](unsigned field) { return std::span(columns[field]).first(size); };
-  if (!all_equal(values(count))) {
+  if (!has_one_count) {
     header.usual_sum = take_out_usual(values(count), columns[sum]);
     header.usual_half_spread = take_out_usual(values(count), columns[half_spread]);
   }
@@ -92,15 +99,14 @@ void encode_chunk(const Run& run, std::size_t first, std::size_t end, Bytes& out
   for (const Word number : {size == 1 ? size : newest_first + size, header.fields, header.band_count,
                             header.usual_sum, header.usual_half_spread})
     ByteWriter(out).number(number);
-  if (header.has(gap)) encode_column(values(gap), out);
-  for (unsigned field = count; field < field_count; ++field) {
-    if (header.has(field)) encode_newest_first(values(field), out);
+  for (unsigned field = 0; field < field_count; ++field) {
+    if (header.has(field)) encode_column(values(field), out);
   }
   for (std::size_t band = 0; band < header.band_count; ++band) {
     Column counts;
     for (std::size_t i = 0; i < size; ++i)
-      counts[i] = run.cells.bands[(first + i) * header.band_count + band];
-    encode_newest_first(std::span(counts).first(size), out);
+      counts[i] = run.cells.bands[(end - 1 - i) * header.band_count + band];
+    encode_column(std::span(counts).first(size), out);
   }
 }
 

@@ -13,11 +13,14 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "model/moments/lane_math-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace grove::store::HWY_NAMESPACE {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
+namespace lane = grove::HWY_NAMESPACE::lane;
 
 using Word = std::uint64_t;
 using Values = std::span<const Word>;
@@ -51,11 +54,11 @@ ByPredictor costs_of(std::span<const std::int32_t> sample) {
   const hn::RebindToSigned<decltype(u32)> i32;
   const hn::RebindToFloat<decltype(u32)> f32;
   ByPredictor costs;
-  for (std::size_t lane = 0; lane < predictors.size(); lane += hn::Lanes(u32)) {
-    const auto level_high = hn::LoadU(u32, &level_gain.high[lane]);
-    const auto level_low = hn::LoadU(u32, &level_gain.low[lane]);
-    const auto slope_high = hn::LoadU(u32, &slope_gain.high[lane]);
-    const auto slope_low = hn::LoadU(u32, &slope_gain.low[lane]);
+  for (std::size_t first = 0; first < predictors.size(); first += hn::Lanes(u32)) {
+    const auto level_high = hn::LoadU(u32, &level_gain.high[first]);
+    const auto level_low = hn::LoadU(u32, &level_gain.low[first]);
+    const auto slope_high = hn::LoadU(u32, &slope_gain.high[first]);
+    const auto slope_low = hn::LoadU(u32, &slope_gain.low[first]);
     auto level = hn::Set(u32, 128);
     auto slope = hn::Zero(u32);
     auto cost = hn::Zero(u32);
@@ -67,7 +70,7 @@ ByPredictor costs_of(std::span<const std::int32_t> sample) {
       const auto size = hn::ShiftLeft<2>(hn::Abs(signed_error)) | hn::Set(i32, 1);
       cost = cost + hn::ShiftRight<16>(hn::BitCast(u32, hn::ConvertTo(f32, size)));
     }
-    hn::StoreU(cost, u32, &costs[lane]);
+    hn::StoreU(cost, u32, &costs[first]);
   }
   return costs;
 }
@@ -92,31 +95,59 @@ std::size_t best_predictor(Values values, std::size_t first_change) {
   return std::ranges::min_element(costs) - costs.begin();
 }
 
+// Vectors work on whole groups of residuals, so zeros follow the last up to the end of its group.
+constexpr std::size_t group_size = 64;
+static_assert(max_column_size % group_size == 0);
+
 struct Residuals {
-  std::array<Word, max_column_size> values;
+  alignas(64) std::array<Word, max_column_size + group_size> values;
   std::size_t size = 0;
-  std::array<std::uint16_t, 65> counts{};  // By width.
+  std::array<std::uint16_t, 65> counts{};  // By width, from 1 on.
   unsigned widest = 0;
 };
 
-// Each residual waits for the one before, and constant gains make that wait short.
+// Each error waits for the one before, and constant gains make that wait short.
 template <std::size_t Predictor>
-void predict(Values values, Residuals& out) {
+void predict(Values values, Word* errors) {
   Prediction prediction(values[0], predictors[Predictor]);
-  Word used_bits = 0;
-  for (std::size_t i = 1; i < values.size(); ++i) {
-    const Word error = prediction.error_of(values[i]);
+#pragma GCC unroll 4
+  for (const Word value : values.subspan(1)) {
+    const Word error = prediction.error_of(value);
     prediction.learn(error);
-    const Word residual = zigzag(static_cast<std::int64_t>(error));
-    out.values[i - 1] = residual;
-    ++out.counts[std::bit_width(residual)];
-    used_bits |= residual;
+    *errors++ = error;
   }
-  out.size = values.size() - 1;
-  out.widest = std::bit_width(used_bits);
 }
 
-constexpr std::array<void (*)(Values, Residuals&), predictors.size()> predict_with{
+// Turns errors into residuals, and counts their widths.
+void measure(Residuals& residuals) {
+  constexpr hn::Rebind<std::uint8_t, decltype(lane::u64)> byte_lanes;
+  constexpr hn::CappedTag<std::uint8_t, group_size> u8;
+  const std::size_t size = residuals.size;
+  Word* const values = residuals.values.data();
+  alignas(64) std::array<std::uint8_t, max_column_size + group_size> widths;
+  for (std::size_t i = 0; i < group_size; i += lane::lanes) lane::store(lane::all(0), values[size + i]);
+  lane::Vector any_bits = lane::all(0);
+  for (std::size_t i = 0; i < size; i += lane::lanes) {
+    const lane::Vector residual = lane::zigzag(lane::load(values[i]));
+    lane::store(residual, values[i]);
+    any_bits |= residual;
+    hn::StoreU(hn::TruncateTo(byte_lanes, lane::highest_bit(residual + residual)), byte_lanes, &widths[i]);
+  }
+  std::memset(&widths[size], 0, group_size);
+  const Word largest = hn::GetLane(hn::MaxOfLanes(lane::u64, any_bits));
+  if (largest > lane::max_exact / 2) [[unlikely]] {
+    for (std::size_t i = 0; i < size; ++i) widths[i] = std::bit_width(values[i]);
+  }
+  residuals.widest = std::bit_width(largest);
+  for (unsigned width = 1; width <= residuals.widest; ++width) {
+    std::size_t count = 0;
+    for (std::size_t i = 0; i < size; i += hn::Lanes(u8))
+      count += hn::CountTrue(u8, hn::Load(u8, &widths[i]) == hn::Set(u8, width));
+    residuals.counts[width] = count;
+  }
+}
+
+constexpr std::array<void (*)(Values, Word*), predictors.size()> predict_with{
     predict<0>, predict<1>, predict<2>, predict<3>, predict<4>, predict<5>, predict<6>, predict<7>};
 
 // Rice codes with so many low bits, and a list of the residuals that are too large. Or only that list.
@@ -164,71 +195,99 @@ void write_exceptions(Residuals& residuals, Coding coding, ByteWriter out) {
   }
 }
 
-// These two put several codes at a time, since each put waits for the one before.
+struct Codes {
+  lane::Vector bits;
+  lane::Vector lengths;
+};
 
-template <unsigned AtOnce>
-ByteView pack_low_parts(Values residuals, unsigned low_bits, Bytes& buffer) {
-  CodeWriter out(buffer);
-  const Word mask = low_mask(low_bits);
-  std::size_t next = 0;
-  for (; next + AtOnce <= residuals.size(); next += AtOnce) {
-    Word joined = 0;
-    for (unsigned i = 0; i < AtOnce; ++i) joined |= (residuals[next + i] & mask) << (i * low_bits);
-    out.put(joined, AtOnce * low_bits);
+// Joins each so many neighbouring codes in a lane. The bits are spoilt where the length is above 63.
+template <std::size_t Count, class CodesOf>
+HWY_INLINE Codes join(const Word* residuals, CodesOf codes_of) {
+  if constexpr (Count == 1) {
+    return codes_of(lane::load(*residuals));
+  } else {
+    Codes first = join<Count / 2>(residuals, codes_of);
+    Codes second = join<Count / 2>(residuals + Count / 2 * lane::lanes, codes_of);
+    if constexpr (lane::lanes > 1) {
+      const auto [bits, lengths] = first;
+      first = {hn::ConcatEven(lane::u64, second.bits, bits),
+               hn::ConcatEven(lane::u64, second.lengths, lengths)};
+      second = {hn::ConcatOdd(lane::u64, second.bits, bits),
+                hn::ConcatOdd(lane::u64, second.lengths, lengths)};
+    }
+    return {first.bits | second.bits << (first.lengths & lane::all(63)), first.lengths + second.lengths};
   }
-  for (; next < residuals.size(); ++next) out.put(residuals[next] & mask, low_bits);
-  return out.bytes();
 }
 
-ByteView pack_high_parts(Values residuals, unsigned low_bits, Bytes& buffer) {
-  constexpr unsigned at_once = 8;
-  CodeWriter out(buffer);
-  for (std::size_t next = 0; next < residuals.size();) {
-    if (next + at_once <= residuals.size()) {
-      Word joined = 0;
-      Word length = 0;
-      for (unsigned i = 0; i < at_once; ++i) {
-        length += residuals[next + i] >> low_bits;
-        joined |= Word{1} << length++ % 64;
-      }
-      if (length <= max_field_bits) [[likely]] {
-        out.put(joined, length);
-        next += at_once;
-        continue;
-      }
-    }
-    const Word zeros = residuals[next++] >> low_bits;
-    out.put(Word{1} << zeros, zeros + 1);
+// Puts several codes at a time, since each put waits for the one before.
+template <std::size_t AtOnce, class CodesOf>
+HWY_INLINE ByteView pack(const Residuals& residuals, Bytes& buffer, CodesOf codes_of) {
+  static_assert(group_size % (AtOnce * lane::lanes) == 0);
+  const Word* const values = residuals.values.data();
+  const std::size_t size = residuals.size;
+  std::array<Word, max_column_size / AtOnce> bits;
+  std::array<Word, max_column_size / AtOnce> lengths;
+  for (std::size_t word = 0; word < size / AtOnce; word += lane::lanes) {
+    const Codes joined = join<AtOnce>(values + word * AtOnce, codes_of);
+    lane::store(joined.bits, bits[word]);
+    lane::store(joined.lengths, lengths[word]);
   }
+  CodeWriter out(buffer);
+  const auto put_singly = [&](std::size_t first, std::size_t end) HWY_ATTR {
+    for (; first < end; ++first) {
+      const Codes code = codes_of(lane::all(values[first]));
+      out.put(hn::GetLane(code.bits), hn::GetLane(code.lengths));
+    }
+  };
+  for (std::size_t word = 0; word < size / AtOnce; ++word) {
+    if (lengths[word] <= max_field_bits) [[likely]] {
+      out.put(bits[word], lengths[word]);
+    } else {
+      put_singly(word * AtOnce, (word + 1) * AtOnce);
+    }
+  }
+  put_singly(size / AtOnce * AtOnce, size);
   return out.bytes();
 }
 
 // The low bits and the unary high parts lie apart, so that no code waits for the length of the one before.
-void write_rice(Values residuals, unsigned low_bits, ByteWriter out) {
+void write_rice(const Residuals& residuals, unsigned low_bits, ByteWriter out) {
   thread_local Bytes buffer;
+  const auto low_part = [=](lane::Vector residual) HWY_ATTR {
+    return Codes{residual & lane::all(low_mask(low_bits)), lane::all(low_bits)};
+  };
+  const auto high_part = [=](lane::Vector residual) HWY_ATTR {
+    const lane::Vector zeros = residual >> lane::all(low_bits);
+    return Codes{lane::all(1) << zeros, zeros + lane::all(1)};
+  };
   if (low_bits > 0) {
-    out.raw(low_bits <= max_field_bits / 4 ? pack_low_parts<4>(residuals, low_bits, buffer)
-                                           : pack_low_parts<1>(residuals, low_bits, buffer));
+    out.raw(low_bits <= max_field_bits / 8   ? pack<8>(residuals, buffer, low_part)
+            : low_bits <= max_field_bits / 4 ? pack<4>(residuals, buffer, low_part)
+            : low_bits <= max_field_bits / 2 ? pack<2>(residuals, buffer, low_part)
+                                             : pack<1>(residuals, buffer, low_part));
   }
-  out.blob(pack_high_parts(residuals, low_bits, buffer));
+  out.blob(pack<8>(residuals, buffer, high_part));
 }
 
 void encode(Values values, Bytes& bytes) {
   ByteWriter out(bytes);
   out.number(zigzag(static_cast<std::int64_t>(values[0])));
   if (values.size() == 1) return;
-  if (std::equal(values.begin() + 1, values.end(), values.begin())) return out.number(0);
+  if (values[0] == values.back() && std::equal(values.begin() + 1, values.end(), values.begin()))
+    return out.number(0);
 
   std::size_t first_change = 1;
   while (values[first_change] == values[0]) ++first_change;
   const std::size_t predictor = best_predictor(values, first_change);
   Residuals residuals;
-  predict_with[predictor](values, residuals);
+  residuals.size = values.size() - 1;
+  predict_with[predictor](values, residuals.values.data());
+  measure(residuals);
   const Coding coding = best_coding(residuals);
   out.number(predictor + 1);
   out.number(coding.low_bits ? *coding.low_bits + 1 : 0);
   write_exceptions(residuals, coding, out);
-  if (coding.low_bits) write_rice({residuals.values.data(), residuals.size}, *coding.low_bits, out);
+  if (coding.low_bits) write_rice(residuals, *coding.low_bits, out);
 }
 
 constexpr ColumnEncoder encoder_named(const char* instruction_set) { return {instruction_set, encode}; }
