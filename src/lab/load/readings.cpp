@@ -56,8 +56,8 @@ struct RunDraw {
 };
 
 // Writes whole blocks. The sums are modulo 2^64.
-GROVE_FOR_EACH_PROCESSOR check::Sums draw_run(const Readings::Block* block, std::size_t sensors,
-                                              const RunDraw& draw, std::uint64_t* out) {
+[[gnu::always_inline]] inline check::Sums draw_run(const Readings::Block* block, std::size_t sensors,
+                                                   const RunDraw& draw, std::uint64_t* out) {
   Unsigneds counts{};
   Unsigneds sums{};
   Unsigneds squares{};
@@ -122,6 +122,8 @@ void Readings::add_run(std::uint32_t first, std::uint32_t end, const LoadOptions
                    .end = end,
                    .first_block = static_cast<std::uint32_t>(blocks_.size()),
                    .swing_phase = static_cast<std::uint32_t>(phase % swing_rounds),
+                   .series = sensors_[first].series,
+                   .steps = static_cast<std::int64_t>(sensors_[first].steps),
                    .swing_steps = options.values == check::Values::room ? swing_share * steps : 0,
                    .sums_fit_64_bits = steps * steps * (end - first) < 0x1p63});
   for (std::uint32_t index = first; index < end; ++index) {
@@ -157,25 +159,33 @@ void Readings::follow_traces(Round round) {
   }
 }
 
+GROVE_FOR_EACH_PROCESSOR check::Fingerprint Readings::draw_runs(Round round) {
+  RunDraw draw{random_at(value_key_, round), random_at(skip_key_, round), draws_skips_};
+  const auto& sine = sines();
+  const auto round_phase = static_cast<std::uint32_t>(round % swing_rounds);
+  check::Fingerprint fingerprint;
+  for (const Run& run : runs_) {
+    draw.steps = run.steps;
+    const std::uint32_t phase = round_phase + run.swing_phase;
+    const float height = sine[phase < swing_rounds ? phase : phase - swing_rounds];
+    // Rounds to the nearest without a call: the sum is positive.
+    const auto lift = static_cast<std::int64_t>(run.swing_steps) + 1;
+    draw.swing = static_cast<std::int64_t>(run.swing_steps * height + 0.5 + lift) - lift;
+    const check::Sums sums =
+        draw_run(&blocks_[run.first_block], run.end - run.first, draw, &values_[run.first]);
+    if (run.sums_fit_64_bits) [[likely]] {
+      fingerprint.add(round, run.series, sums);
+    } else {
+      fingerprint.add(round, run.series, sums_of(run.first, run.end));
+    }
+  }
+  return fingerprint;
+}
+
 check::Fingerprint Readings::make(Round round) {
   round_ = round;
   if (!trace_starts_.empty()) follow_traces(round);
-  RunDraw draw{random_at(value_key_, round), random_at(skip_key_, round), draws_skips_};
-  const auto& sine = sines();
-  check::Fingerprint fingerprint;
-  for (const Run& run : runs_) {
-    const LoadSensor& sensor = sensors_[run.first];
-    draw.steps = static_cast<std::int64_t>(sensor.steps);
-    // Rounds to the nearest without a call: the sum is positive.
-    const auto lift = static_cast<std::int64_t>(run.swing_steps) + 1;
-    draw.swing = static_cast<std::int64_t>(run.swing_steps * sine[(round + run.swing_phase) % swing_rounds] +
-                                           0.5 + lift) -
-                 lift;
-    const check::Sums sums =
-        draw_run(&blocks_[run.first_block], run.end - run.first, draw, &values_[run.first]);
-    fingerprint.add(round, sensor.series, run.sums_fit_64_bits ? sums : sums_of(run.first, run.end));
-  }
-  return fingerprint;
+  return draw_runs(round);
 }
 
 check::Sums Readings::sums_of(std::size_t first_sensor, std::size_t end_sensor) const {

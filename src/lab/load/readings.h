@@ -39,12 +39,15 @@ class Readings {
     std::uint32_t end = 0;
     std::uint32_t first_block = 0;
     std::uint32_t swing_phase = 0;
+    check::SeriesKey series = 0;
+    std::int64_t steps = 0;
     double swing_steps = 0;
     bool sums_fit_64_bits = false;
   };
 
   void add_run(std::uint32_t first, std::uint32_t end, const LoadOptions& options);
   void follow_traces(Round round);
+  check::Fingerprint draw_runs(Round round);
   check::Sums sums_of(std::size_t first_sensor, std::size_t end_sensor) const;
 
   std::span<const LoadSensor> sensors_;
