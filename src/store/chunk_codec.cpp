@@ -67,7 +67,7 @@ bool all_equal(std::span<const Word> values) {
 }
 
 // Returns what it took out for each reading.
-Word take_out_usual(std::span<const Word> counts, Column& column) {
+Word take_out_usual(std::span<const Word> counts, Word* column) {
   Word readings = 0;
   Word total = 0;
   for (std::size_t i = 0; i < counts.size(); ++i) {
@@ -79,21 +79,17 @@ Word take_out_usual(std::span<const Word> counts, Column& column) {
   return usual;
 }
 
-}  // namespace
-
-void encode_chunk(const Run& run, std::size_t first, std::size_t end, Bytes& out) {
-  const std::size_t size = end - first;
-  GROVE_ASSERT(first < end && size <= max_column_size && run.cells.band_count <= max_bands);
-  FieldColumns columns;
-  const auto [fields, has_one_count] = split(run, first, size, columns);
-  Header header{.fields = fields, .band_count = run.cells.band_count};
-  const auto values = [&](unsigned field) { return std::span(columns[field]).first(size); };
+// Writes all but the bands. column(field) gives the values of each field that the header has, and it may
+// change them.
+template <class ColumnOf>
+void encode_fields(Header header, std::size_t size, bool has_one_count, ColumnOf column, Bytes& out) {
+  const auto values = [&](unsigned field) { return std::span<const Word>(column(field), size); };
   if (!has_one_count) {
-    header.usual_sum = take_out_usual(values(count), columns[sum]);
-    header.usual_half_spread = take_out_usual(values(count), columns[half_spread]);
+    header.usual_sum = take_out_usual(values(count), column(sum));
+    header.usual_half_spread = take_out_usual(values(count), column(half_spread));
   }
   for (unsigned field = 0; field < field_count; ++field) {
-    if (header.has(field) && columns[field][0] == 0 && all_equal(values(field)))
+    if (header.has(field) && values(field)[0] == 0 && all_equal(values(field)))
       header.fields -= Word{1} << field;
   }
   for (const Word number : {size == 1 ? size : newest_first + size, header.fields, header.band_count,
@@ -102,6 +98,17 @@ void encode_chunk(const Run& run, std::size_t first, std::size_t end, Bytes& out
   for (unsigned field = 0; field < field_count; ++field) {
     if (header.has(field)) encode_column(values(field), out);
   }
+}
+
+}  // namespace
+
+void encode_chunk(const Run& run, std::size_t first, std::size_t end, Bytes& out) {
+  const std::size_t size = end - first;
+  GROVE_ASSERT(first < end && size <= max_column_size && run.cells.band_count <= max_bands);
+  FieldColumns columns;
+  const auto [fields, has_one_count] = split(run, first, size, columns);
+  const Header header{.fields = fields, .band_count = run.cells.band_count};
+  encode_fields(header, size, has_one_count, [&](unsigned field) { return columns[field].data(); }, out);
   for (std::size_t band = 0; band < header.band_count; ++band) {
     Column counts;
     for (std::size_t i = 0; i < size; ++i)
@@ -119,6 +126,50 @@ void decode_chunk(ByteView bytes, SlotRange slots, SlotRange wanted, Run& out) {
   DecodedChunk cells;
   cells.decode(bytes, slots, wanted);
   cells.copy_to(out);
+}
+
+bool ChunkSplice::is_gapless(ByteView bytes, SlotRange slots) {
+  ByteReader in(bytes);
+  const Head head(in);
+  return head.size == slots.size() && !head.header.has(gap);
+}
+
+void ChunkSplice::begin(SlotRange slots) {
+  slots_ = slots;
+  columns_.resize(field_count);
+  for (std::vector<Word>& column : columns_) column.clear();
+  for (const Field field : {count, sum, half_spread}) columns_[field].resize(slots.size());
+}
+
+void ChunkSplice::add(ByteView bytes, SlotRange slots) {
+  GROVE_ASSERT(is_gapless(bytes, slots) && intersection(slots, slots_) == slots);
+  ByteReader in(bytes);
+  const auto [size, is_newest_first, header] = Head(in);
+  columns_.resize(std::max(columns_.size(), field_count + header.band_count));
+  const std::size_t first = slots_.end - slots.end;
+  for (unsigned column = count; column < field_count + header.band_count; ++column) {
+    if (column < field_count && !header.has(column)) continue;
+    columns_[column].resize(slots_.size());
+    decode_column(in, {.size = size, .is_reversed = !is_newest_first},
+                  std::span(columns_[column]).subspan(first, size));
+  }
+  require_format(in.done(), "a chunk is too long");
+  if ((header.usual_sum | header.usual_half_spread) == 0) return;
+  for (std::size_t i = first; i < first + size; ++i) {
+    columns_[sum][i] += header.usual_sum * columns_[count][i];
+    columns_[half_spread][i] += header.usual_half_spread * columns_[count][i];
+  }
+}
+
+void ChunkSplice::encode(SlotRange slots, Bytes& out) {
+  GROVE_ASSERT(intersection(slots, slots_) == slots && !slots.empty() && slots.size() <= max_column_size);
+  const auto column = [&](std::size_t index) { return &columns_[index][slots_.end - slots.end]; };
+  Header header{.band_count = columns_.size() - field_count};
+  for (unsigned field = 0; field < field_count; ++field)
+    header.fields |= columns_[field].empty() ? 0 : Word{1} << field;
+  encode_fields(header, slots.size(), all_equal({column(count), slots.size()}), column, out);
+  for (std::size_t band = field_count; band < columns_.size(); ++band)
+    encode_column({column(band), slots.size()}, out);
 }
 
 }  // namespace grove::store

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/units.h"
+#include "store/cells.h"
 #include "store/column_codec.h"
 
 // What the encoder and the decoder of a chunk agree on. All arithmetic wraps, so any cell comes back as it
@@ -43,6 +44,21 @@ struct Header {
   Word usual_half_spread = 0;
 
   bool has(unsigned field) const { return (fields >> field & 1) != 0; }
+};
+
+// What a chunk begins with.
+struct Head {
+  // Throws MalformedInput.
+  explicit Head(ByteReader& in) : size(in.number(newest_first + max_column_size)) {
+    require_format(size > 0, "a chunk is empty");
+    is_newest_first = size > newest_first;
+    if (is_newest_first) size -= newest_first;
+    header = {in.number((1U << field_count) - 1), in.number(max_bands), in.number(), in.number()};
+  }
+
+  std::size_t size;
+  bool is_newest_first = false;
+  Header header;
 };
 
 // A division takes as long as all the rest of a cell's work, so it is done by this reciprocal where it can

@@ -24,7 +24,11 @@ struct Group {
 struct Task {
   // For any thread.
   void code(std::size_t chunk_cells);
+  // Calls use(bytes, slots), and blames the chunk's block if it is malformed.
+  template <class Use>
+  auto with_input(std::size_t input, Use use) const;
   void read(std::size_t input, SlotRange slots, Run& out) const;
+  bool has_one_cell_in_each_slot(const Group& group) const;
 
   CodedChunks inputs;
   std::vector<const Block*> origins;  // Of each input.
@@ -33,19 +37,41 @@ struct Task {
   CodedChunks outputs;
 };
 
-void Task::read(std::size_t input, SlotRange slots, Run& out) const try {
-  decode_chunk(inputs[input].bytes, inputs[input].slots, slots, out);
+template <class Use>
+auto Task::with_input(std::size_t input, Use use) const try {
+  return use(inputs[input].bytes, inputs[input].slots);
 } catch (const MalformedInput& error) {
   origins[input]->fail(error.what());
+}
+
+void Task::read(std::size_t input, SlotRange slots, Run& out) const {
+  with_input(input, [&](ByteView bytes, SlotRange own) { decode_chunk(bytes, own, slots, out); });
+}
+
+bool Task::has_one_cell_in_each_slot(const Group& group) const {
+  Slot next = group.slots.first;
+  for (std::size_t input = group.first; input < group.end; ++input) {
+    if (inputs[input].slots.first != next || !with_input(input, ChunkSplice::is_gapless)) return false;
+    next = inputs[input].slots.end;
+  }
+  return next == group.slots.end;
 }
 
 void Task::code(std::size_t chunk_cells) {
   Run sum;
   Run chunk;
+  ChunkSplice splice;
   for (const Group& group : groups) {
     const CodedChunk first = inputs[group.first];
     if (group.end == group.first + 1 && group.slots == first.slots) {
       outputs.add(first);
+      continue;
+    }
+    if (has_one_cell_in_each_slot(group)) {
+      splice.begin(group.slots);
+      for (std::size_t input = group.first; input < group.end; ++input)
+        with_input(input, [&](ByteView bytes, SlotRange slots) { splice.add(bytes, slots); });
+      outputs.encode(first.series, splice, chunk_cells);
       continue;
     }
     read(group.first, group.slots, sum);

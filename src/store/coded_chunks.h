@@ -5,6 +5,8 @@
 
 namespace grove::store {
 
+class ChunkSplice;
+
 struct CodedChunk {
   SeriesId series = 0;
   SlotRange slots;  // From its first cell to its last.
@@ -26,6 +28,7 @@ class CodedChunks {
   void add(const CodedChunk& chunk);
   // Cuts the cells `first` to `end` into chunks of equal length, as near to `chunk_cells` as that can be.
   void encode(SeriesId series, const Run& run, std::size_t first, std::size_t end, std::size_t chunk_cells);
+  void encode(SeriesId series, ChunkSplice& splice, std::size_t chunk_cells);
 
  private:
   struct Place {

@@ -32,11 +32,9 @@ void DecodedChunk::read_slots(ByteReader& in, std::size_t all_cells, SlotRange s
 
 void DecodedChunk::decode(ByteView bytes, SlotRange slots, SlotRange wanted) {
   ByteReader in(bytes);
-  const std::size_t marked_size = in.number(newest_first + max_column_size);
-  require_format(marked_size > 0, "a chunk is empty");
-  ColumnPart part{.size = marked_size, .is_reversed = marked_size > newest_first};
-  if (part.is_reversed) part.size -= newest_first;
-  header_ = {in.number((1U << field_count) - 1), in.number(max_bands), in.number(), in.number()};
+  const Head head(in);
+  ColumnPart part{.size = head.size, .is_reversed = head.is_newest_first};
+  header_ = head.header;
   read_slots(in, part.size, slots, wanted);
   if (size_ == 0) return;
 

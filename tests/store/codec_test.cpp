@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "fuzz/mutation.h"
 #include "store/chunk_codec.h"
 #include "store/column_decoder.h"
@@ -169,6 +171,67 @@ TEST(ChunkCodec, GivesBackEqualCountsAndSumsOfAnyWidths) {
       decode_chunk(bytes, span_of(run), span_of(run), back);
       ASSERT_EQ(back.cells.sums, run.cells.sums) << count_bits << " and " << sum_bits << " bits";
     }
+  }
+}
+
+// The cells follow each other from this slot on.
+store::Run gapless_run(Slot first, std::size_t size, sim::Random& random) {
+  store::Run run = random_run(size, random);
+  std::iota(run.slots.begin(), run.slots.end(), first);
+  return run;
+}
+
+TEST(ChunkSplice, WritesTheBytesThatCodingTheCellsAnewWould) {
+  ChunkSplice splice;
+  for (std::uint64_t seed = 0; seed < fuzz::seed_count(1000); ++seed) {
+    sim::Random random(seed);
+    std::vector<std::pair<Bytes, SlotRange>> chunks(1 + random.below(4));
+    store::Run all, decoded;
+    for (Slot next = random.below(1000); auto& [bytes, slots] : chunks) {
+      const store::Run run = gapless_run(next, random.pick<std::size_t>({1, 2, 40, 250}), random);
+      encode_chunk(run, 0, run.size(), bytes);
+      decode_chunk(bytes, slots = span_of(run), {0, no_round}, decoded);
+      all.add(decoded);
+      next = slots.end;
+    }
+    splice.begin(span_of(all));
+    for (const auto& [bytes, slots] : chunks) {
+      ASSERT_TRUE(ChunkSplice::is_gapless(bytes, slots));
+      splice.add(bytes, slots);
+    }
+    for (std::size_t first = 0, end = 0; first < all.size(); first = end) {
+      end = first + 1 + random.below(all.size() - first);
+      Bytes spliced, anew;
+      splice.encode({all.slots[first], all.slots[end - 1] + 1}, spliced);
+      encode_chunk(all, first, end, anew);
+      ASSERT_EQ(spliced, anew) << "seed " << seed;
+    }
+  }
+}
+
+TEST(ChunkSplice, RefusesTheChangedBytesThatTheDecoderRefusesAndKeepsTheSumsOfOthers) {
+  for (std::uint64_t seed = 0; seed < fuzz::seed_count(20'000); ++seed) {
+    sim::Random random(seed);
+    store::Run run = gapless_run(7, random.pick({1, 4, 30}), random);
+    const SlotRange slots = span_of(run);
+    Bytes bytes, spliced;
+    encode_chunk(run, 0, run.size(), bytes);
+    fuzz::mutate(bytes, random);
+    bytes.shrink_to_fit();
+    try {
+      if (!ChunkSplice::is_gapless(bytes, slots)) continue;
+      ChunkSplice splice;
+      splice.begin(slots);
+      splice.add(bytes, slots);
+      splice.encode(slots, spliced);
+    } catch (const MalformedInput&) {
+      ASSERT_THROW(decode_chunk(bytes, slots, slots, run), MalformedInput) << "seed " << seed;
+      continue;
+    }
+    store::Run back;
+    decode_chunk(bytes, slots, slots, run);
+    decode_chunk(spliced, slots, slots, back);
+    ASSERT_EQ(back.cells.sums, run.cells.sums) << "seed " << seed;
   }
 }
 
