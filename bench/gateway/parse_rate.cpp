@@ -17,11 +17,13 @@ constexpr int sensors = 24'000;
 constexpr int repeats = 40;
 constexpr Micros now = 1'700'000'000 * second;
 
-// In `form`, {0} is the sensor, {1} its value and {2} nine digits that differ from line to line.
-void time_form(const SensorTable& table, std::string_view form, bool is_line) {
+// In `form`, {0} is the sensor, {1} its value and {2} nine digits that differ from line to line. Each sensor
+// that is used has `run_lines` in a row.
+void time_form(const SensorTable& table, std::string_view form, bool is_line, int run_lines = 1) {
   std::mt19937 random(std::random_device{}());
   std::vector<std::string> texts;
-  for (const GatewaySensor& sensor : table.sensors()) {
+  for (int line = 0; line < sensors; ++line) {
+    const GatewaySensor& sensor = table.sensors()[line / run_lines];
     const double value = std::uniform_real_distribution(15.0, 30.0)(random);
     texts.push_back(fmt::format(fmt::runtime(form), sensor.name, fmt::format("{:.2f}", value),
                                 fmt::format("{:09}", random() % 1'000'000'000)));
@@ -39,7 +41,7 @@ void time_form(const SensorTable& table, std::string_view form, bool is_line) {
     best = std::min<std::chrono::duration<double>>(best, std::chrono::steady_clock::now() - start);
     if (batch.offers.size() != sensors) throw std::runtime_error(batch.first_loss);
   }
-  fmt::print("{:6.2f} million/s  {}\n", sensors / best.count() / 1e6, texts.front());
+  fmt::print("{:6.2f} million/s {:3} in a row  {}\n", sensors / best.count() / 1e6, run_lines, texts.front());
 }
 
 }  // namespace
@@ -60,6 +62,7 @@ int main() try {
                            "°F,sensor={0} value={1} 1700000000000000000"}) {
     time_form(table, form, /*is_line=*/true);
   }
+  for (const int run_lines : {10, 100}) time_form(table, "{0} value={1} 1700000000{2}", true, run_lines);
   for (const char* form : {"{1}", R"({{"value":{1},"ts":1700000000{2}}})",
                            R"({{"Time":"2023-11-14T22:13:20Z","temperature":{1},"TempUnit":"C"}})"}) {
     time_form(table, form, /*is_line=*/false);

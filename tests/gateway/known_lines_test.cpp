@@ -97,7 +97,7 @@ TEST(KnownLines, ChangeNoReadingAndNoVerdict) {
   const auto one_of = [&](const auto& choices) { return choices.at(random() % choices.size()); };
   int linked_count = 0;
   KnownLines::Bookmark bookmark;
-  for (int trial = 0; trial < 600; ++trial) {
+  for (int trial = 0; trial < 900; ++trial) {
     KnownLines known(table);
     const std::array own_forms{one_of(forms), one_of(forms)};
     for (Micros now = start; now < start + 48 * 3600 * second; now += 16 * 3600 * second) {
@@ -121,6 +121,21 @@ TEST(KnownLines, ChangeNoReadingAndNoVerdict) {
     linked_count += known.find(0) != nullptr && known.find(0)->next != nullptr ? 1 : 0;
   }
   EXPECT_GT(linked_count, 50);
+}
+
+TEST(KnownLines, ALineThatRepeatsKeepsItsSuccessor) {
+  const Campus campus = parse_campus(R"({"name": "c", "collector": "c", "relays": ["r"],
+    "metrics": [{"name": "count", "min": 0, "max": 100, "resolution": 1}],
+    "links": [{"a": "r", "b": "c", "mbps": 1}],
+    "segments": [{"name": "s", "relays": ["r"], "mbps": 1,
+                  "sensors": [{"name": "a", "metric": "count"}, {"name": "b", "metric": "count"}]}]})");
+  const SensorTable table(campus, campus.segments[0].sensors);
+  KnownLines known(table);
+  Batch batch(table, start);
+  parse_lines("a value=1\na value=2\nb value=3\nb value=4\na value=5\na value=6\n", 1, {}, batch, &known);
+  EXPECT_EQ(batch.offers.size(), 6);
+  EXPECT_EQ(known.find(0)->next, known.find(1));
+  EXPECT_EQ(known.find(1)->next, known.find(0));
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ struct KnownLine {
   std::span<const Blank> blanks;
   std::string_view measurement;           // Only if it has a held value.
   const KnownLine* other_form = nullptr;  // An earlier one with the same first sensor.
-  // The line that last followed it. Senders repeat their order, so nothing needs to be looked up.
+  // The last other line to follow it. Senders repeat their order, so nothing needs to be looked up.
   mutable std::atomic<const KnownLine*> next = nullptr;
 };
 

@@ -27,6 +27,17 @@ Word word_at(const char* text) {
   return word;
 }
 
+// For texts as short as these, a call of memcmp costs more than the comparison.
+[[gnu::always_inline]] inline bool begins_with(const char* at, const char* end, std::string_view text) {
+  if (static_cast<std::size_t>(end - at) < text.size()) return false;
+  if (text.size() < sizeof(Word)) return text.empty() || std::memcmp(at, text.data(), text.size()) == 0;
+  const std::size_t last = text.size() - sizeof(Word);
+  for (std::size_t offset = 0; offset < last; offset += sizeof(Word)) {
+    if (word_at(at + offset) != word_at(text.data() + offset)) return false;
+  }
+  return word_at(at + last) == word_at(text.data() + last);
+}
+
 // Marks the bytes below `limit`. Only the first mark is sure.
 constexpr Word bytes_below(Word word, char limit) {
   return (word - each_byte * limit) & ~word & each_byte * 0x80;
@@ -90,7 +101,7 @@ const char* skip_digits(const char* at, const char* end) {
 template <class Fill>
 const char* follow(const KnownLine& line, const char* at, const char* end, Fill fill) {
   const auto take = [&](std::string_view text) {
-    if (!std::string_view(at, end).starts_with(text)) return false;
+    if (!begins_with(at, end, text)) return false;
     at += text.size();
     return true;
   };
@@ -186,18 +197,26 @@ class LineParser {
     skip_blanks();
     if (at_end_of_line()) {
       message_.time = {};
+      time_text_ = {};
       return true;
     }
     const bool has_time = take_time();
-    message_.time = time_;
     skip_blanks();
     return has_time && at_end_of_line();
   }
 
-  // Changes nothing unless the line is the expected one, and all its values are good.
+  // That is the last one's successor, or the last one again. Whichever came last time is tried first.
   bool take_expected_line() {
-    const KnownLine* const line =
-        last_known_ == nullptr ? nullptr : last_known_->next.load(std::memory_order_acquire);
+    if (last_known_ == nullptr) return false;
+    const KnownLine* const next = last_known_->next.load(std::memory_order_acquire);
+    for (int tries = 0; tries < 2; ++tries, is_repeating_ = !is_repeating_) {
+      if (take_known_line(is_repeating_ ? last_known_ : next)) return true;
+    }
+    return false;
+  }
+
+  // Changes nothing unless the line is this one, and all its values are good.
+  bool take_known_line(const KnownLine* line) {
     if (line == nullptr) return false;
     const auto* const following = reinterpret_cast<const char*>(line->next.load(std::memory_order_relaxed));
     for (std::size_t offset = 0; following != nullptr && offset < 256; offset += 64)
@@ -238,7 +257,8 @@ class LineParser {
       line = line->other_form;
     if (line == nullptr && known_->has_room(sensor)) line = learn(start, end);
     if (line == nullptr) return;
-    if (last_known_ != nullptr) last_known_->next.store(line, std::memory_order_release);
+    if (last_known_ != nullptr && last_known_ != line)
+      last_known_->next.store(line, std::memory_order_release);
     last_known_ = line;
   }
 
@@ -349,17 +369,16 @@ class LineParser {
   // Neighbouring lines mostly have the same timestamp.
   bool take_time() {
     const char* const start = at_;
-    if (!time_text_.empty() && rest().starts_with(time_text_)) {
+    if (!time_text_.empty() && begins_with(at_, end_, time_text_)) {
       at_ += time_text_.size();
-      if (at_end_of_line()) return true;
+      if (at_ == end_ || is_line_end(*at_)) return true;
     }
     at_ = find_special(at_, end_);
     const std::string_view text(start, at_);
-    if (!text.empty() && text == time_text_) return true;
     const std::optional<std::int64_t> units = whole_number(text);
     if (!units) return false;
     time_text_ = text;
-    time_ = time_of_line(*units, unit_ns_, batch_.arrival());
+    message_.time = time_of_line(*units, unit_ns_, batch_.arrival());
     return true;
   }
 
@@ -383,10 +402,10 @@ class LineParser {
   Batch& batch_;
   KnownLines* const known_;
   const KnownLine* last_known_ = nullptr;
+  bool is_repeating_ = false;
   Message message_;
   std::string device_;
-  std::string_view time_text_;
-  DeviceTime time_;
+  std::string_view time_text_;  // Of the message's time.
   bool has_unescaped_ = false;
   std::array<char, 1024> usual_unescaped_;
   std::pmr::monotonic_buffer_resource unescaped_{usual_unescaped_.data(), usual_unescaped_.size()};
