@@ -213,5 +213,28 @@ TEST(Scribe, FindsEachReadingOnceForALogThatHasLostAll) {
   }
 }
 
+TEST(Scribe, PutsAWriteOffOnlyWhileAskedToAndForNoLongerThanItsPatience) {
+  for (const bool is_still_asked : {false, true}) {
+    GatewayRig rig({}, two_floors_with(second));
+    rig.settle(0);
+    rig.write();
+    rig.poll_scribe(10);
+    EXPECT_EQ(rig.write_put_off_until(), never) << "nothing is to be written";
+
+    const std::uint64_t begun = rig.spool().writes_begun();
+    const Micros due = rig.now().steady + 10;
+    rig.offer("t.0", 0);
+    for (int turn = 0; turn < 2; ++turn, rig.elapsed += 4) {
+      rig.poll_scribe(10);
+      EXPECT_EQ(rig.write_put_off_until(), due);
+      EXPECT_EQ(rig.spool().writes_begun(), begun);
+    }
+    if (is_still_asked) rig.elapsed += 2;
+    rig.poll_scribe(is_still_asked ? 10 : 0);
+    EXPECT_EQ(rig.spool().writes_begun(), begun + 1);
+    EXPECT_EQ(rig.write_put_off_until(), never);
+  }
+}
+
 }  // namespace
 }  // namespace grove::gateway

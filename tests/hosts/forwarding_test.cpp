@@ -39,7 +39,7 @@ class ForwardingTest : public HostsTest {
     response.set_header("Precision", std::string(request.param("precision")));
     response.body = request.body;
     if (request.path == "/") return;
-    last_client = client;
+    if (request.path != "/hangs") last_client = client;
     response.watch = std::make_shared<AnswerWatch>();
     response.watch->on_end = [this](Outcome outcome) { outcomes.push_back(outcome); };
     if (request.path == "/fails") throw HttpError(400, "partial write");
@@ -158,6 +158,21 @@ TEST_F(ForwardingTest, NothingPassesForReadOnceEitherHostHasLostTheOther) {
     EXPECT_EQ(await(ask("/")).status, 200);
     EXPECT_EQ(begun, 3) << "what got a 503 must not be sent later";
   }
+}
+
+TEST_F(ForwardingTest, NoRequestWaitsForAnothersThreadAndEachCountsUntilItsAnswerHasLeft) {
+  std::vector<std::future<HttpResponse>> waiting;
+  for (int count = 1; count <= 3; ++count) {
+    // This leaves a thread idle, which only one of the next two can have.
+    EXPECT_EQ(await(ask("/")).status, 200);
+    EXPECT_EQ(requests.unanswered_count(), waiting.size());
+    waiting.push_back(ask("/hangs"));
+    waiting.push_back(ask("/hangs"));
+    ASSERT_TRUE(run_until([&] { return begun == 3 * count; }));
+  }
+  lose_journal_at(primary);
+  for (std::future<HttpResponse>& one : waiting) EXPECT_EQ(await(std::move(one)).status, 503);
+  EXPECT_TRUE(run_until([&] { return requests.unanswered_count() == 0; }));
 }
 
 }  // namespace

@@ -88,11 +88,12 @@ class GatewayRig {
       poll_scribe();
     }
   }
-  void poll_scribe() {
-    scribe_->exchange(*host, now());
+  void poll_scribe(Micros patience = 0) {
+    scribe_->exchange(*host, now(), patience);
     scribe_->work(scribe_time_ += 100 * millisecond);
-    scribe_->exchange(*host, now());
+    scribe_->exchange(*host, now(), patience);
   }
+  Micros write_put_off_until() const { return scribe_->write_put_off_until(); }
   void answer_host() {
     host->review(now());
     if (const auto question = host->membership.question())

@@ -269,7 +269,8 @@ journal::RecordSpan Scribe::known_refusals() const {
   return {};
 }
 
-bool Scribe::exchange(Host& host, Instant now) {
+bool Scribe::exchange(Host& host, Instant now, Micros patience) {
+  const Micros writes_at = std::min(std::exchange(write_put_off_until_, never), now.steady + patience);
   review_office();
   if (std::exchange(has_lost_office_, false)) host.step_down();
   Membership& membership = host.membership;
@@ -315,6 +316,11 @@ bool Scribe::exchange(Host& host, Instant now) {
   }
   if (!end_write(office, host, now) || host.signs_off()) return has_work;
   make_room(office, host, now.steady);
+  if (const Spool& spool = host.admission().spool;
+      now.steady < writes_at && spool.writes_needed() != spool.writes_ended()) {
+    write_put_off_until_ = writes_at;
+    return has_work;
+  }
   return begin_write(office, host, now) || has_work;
 }
 

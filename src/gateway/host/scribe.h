@@ -33,7 +33,9 @@ class Scribe {
   void on_connected(ConnectionId connection, const Peer& peer, Micros now, bool shares_keys = true);
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now);
   void on_closed(ConnectionId connection, Micros now);
-  bool exchange(Host& host, Instant now);
+  // It puts off a write for up to `patience`, and then wants a poll by write_put_off_until().
+  bool exchange(Host& host, Instant now, Micros patience = 0);
+  Micros write_put_off_until() const { return write_put_off_until_; }
   Micros work(Micros now);
 
  private:
@@ -93,6 +95,7 @@ class Scribe {
   bool was_overruled_ = false;
   std::optional<journal::Position> listed_behind_;
   Instant exchanged_at_;
+  Micros write_put_off_until_ = never;
   Micros salvages_again_at_ = 0;
   Shortage shortage_;
   BackupWatch backups_;

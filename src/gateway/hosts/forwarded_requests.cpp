@@ -71,7 +71,8 @@ void ForwardedRequests::start(ConnectionId connection, Caller& caller, ToPrimary
     turn.reset();
     queue(std::move(unsent));
   };
-  handlers_.push_back(std::async(std::launch::async, std::move(work)));
+  ++unanswered_count_;
+  handlers_.run(std::packaged_task<void()>(std::move(work)));
 }
 
 void ForwardedRequests::take_news(Caller& caller, const ToPrimary& news) {
@@ -126,6 +127,8 @@ Micros ForwardedRequests::poll(Micros now) {
     all.swap(unsent_);
   }
   for (const Unsent& unsent : all) {
+    const bool is_answer = unsent.message.kind != FromPrimary::Kind::asks_for_arrival;
+    if (is_answer) --unanswered_count_;
     const auto caller = callers_.find(unsent.connection);
     if (caller == callers_.end()) {
       if (unsent.watch) unsent.watch->on_end(Outcome::unknown);
@@ -134,13 +137,11 @@ Micros ForwardedRequests::poll(Micros now) {
     forwarding::send(caller->second.link, unsent.message, now);
     if (unsent.watch) {
       caller->second.open.at(unsent.message.id).watch = unsent.watch;
-    } else if (unsent.message.kind != FromPrimary::Kind::asks_for_arrival) {
+    } else if (is_answer) {
       caller->second.open.erase(unsent.message.id);
     }
   }
-  handlers_.remove_if(
-      [](const auto& one) { return one.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
-  return never;
+  return all.empty() ? never : now;  // A write may have waited for these answers.
 }
 
 }  // namespace grove::gateway

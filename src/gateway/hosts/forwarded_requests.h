@@ -1,11 +1,10 @@
 #pragma once
 
 #include <atomic>
-#include <future>
-#include <list>
 #include <map>
 
 #include "gateway/hosts/forwarding.h"
+#include "gateway/hosts/handler_threads.h"
 #include "gateway/hosts/remote_client.h"
 #include "io/http/http_message.h"
 #include "io/http/quota.h"
@@ -25,6 +24,9 @@ class ForwardedRequests final : public Machine {
   void on_refused_writes(std::function<void(ByteView)> hear) { hear_refused_writes_ = std::move(hear); }
   // Waits for the handlers.
   ~ForwardedRequests() override;
+
+  // Until a poll has sent their answers.
+  std::size_t unanswered_count() const { return unanswered_count_; }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
@@ -70,7 +72,8 @@ class ForwardedRequests final : public Machine {
   std::map<ConnectionId, Caller> callers_;
   std::mutex mutex_;
   std::vector<Unsent> unsent_;
-  std::list<std::future<void>> handlers_;
+  std::size_t unanswered_count_ = 0;
+  HandlerThreads handlers_;
 };
 
 }  // namespace grove::gateway

@@ -36,7 +36,13 @@ void Intake::offer(const Batch& batch, std::uint64_t term, const Errand::MakeNot
 void Intake::advance_until(Errand::Need enough, Errand& errand, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   Micros stopped_at = never;
+  bool is_gathered = false;
   for (Errand::Need need{}; (need = errand.advance(now())) < enough;) {
+    if (need == Errand::Need::write && !std::exchange(is_gathered, true)) {
+      if (std::exchange(gathered_write_, errand.writes_needed()) != errand.writes_needed())
+        gathered_count_ = 0;
+      ++gathered_count_;
+    }
     if (is_stopped_ || stop.stop_requested()) {
       stopped_at = std::min(stopped_at, EventLoop::now());
       if (need == Errand::Need::turn || EventLoop::now() - stopped_at > last_write_patience)

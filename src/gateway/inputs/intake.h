@@ -46,6 +46,10 @@ class Intake {
   // For the gateway.
   // The inputs' names are those of this term's campus.
   void open(std::uint64_t term);
+  // How many senders await a write that has not begun. Call it within with_host().
+  std::size_t gathered_count() const {
+    return gathered_write_ > host_.admission().spool.writes_begun() ? gathered_count_ : 0;
+  }
   // The write with this number has ended, counting from 1.
   void notify_written(std::uint64_t write) {
     written_[write % written_.size()].notify_all();
@@ -81,6 +85,8 @@ class Intake {
   // A sender needs the write that is under way or the next, so the end of one wakes only its own senders.
   std::array<std::condition_variable, 2> written_;
   std::condition_variable changed_;
+  std::uint64_t gathered_write_ = 0;  // The one that the last sender came to await.
+  std::size_t gathered_count_ = 0;
   std::uint64_t open_term_ = 0;
   bool is_stopped_ = false;
 };

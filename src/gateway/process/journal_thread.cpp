@@ -3,6 +3,13 @@
 #include <spdlog/spdlog.h>
 
 namespace grove::gateway {
+namespace {
+
+// Forwarded requests and their answers pass through this thread, so a sync holds them up. A write therefore
+// waits this long for the answers to the last one to leave, and for the requests that have come to join it.
+constexpr Micros patience_for_forwarded = millisecond;
+
+}  // namespace
 
 JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, LineWriter& writer,
                              const NetworkSettings& of_a_segment, const GatewaySettings& settings,
@@ -85,7 +92,7 @@ Micros JournalThread::poll(Micros now) {
   if (const journal::Journal* const own = scribe_.own_journal())
     slow_hosts_.review(*own, folder_.record(), address_);
   seek_missing_member(now);
-  return exchange() ? now : wake;
+  return exchange() ? now : std::min(wake, scribe_.write_put_off_until());
 }
 
 void JournalThread::seek_missing_member(Micros now) {
@@ -112,7 +119,8 @@ bool JournalThread::exchange() {
     is_woken_ = false;
     if (network_.take_knock()) host.membership.ask_again();
     guard_.exchange(host);
-    const bool has_more = scribe_.exchange(host, Intake::now());
+    const bool gathers = forwarded_.unanswered_count() > intake_.gathered_count();
+    const bool has_more = scribe_.exchange(host, Intake::now(), gathers ? patience_for_forwarded : 0);
     writes_ended_ = host.admission().spool.writes_ended();
     return has_more;
   });

@@ -138,6 +138,7 @@ class Spool {
   std::vector<SegmentId> end_write();
   // All changes so far are committed once this many writes have ended.
   std::uint64_t writes_needed() const { return writes_begun_ + (needs_write_ ? 1 : 0); }
+  std::uint64_t writes_begun() const { return writes_begun_; }
   std::uint64_t writes_ended() const { return writes_ended_; }
   // Some changes are not worth a write of their own, unless this is called.
   void flush() { needs_write_ |= !changes_.empty() || !changed_.empty(); }
