@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "campus/user_error.h"
 #include "io/tabular/cell_text.h"
 #include "io/tabular/csv_reader.h"
@@ -221,6 +223,43 @@ TEST(TimeParser, TellsOfBothChangesOfTheClocks) {
   EXPECT_EQ(format_time(twice.nearest_to(twice.unix_time + 3500 * second)), "2023-11-05T07:30:00Z");
   EXPECT_EQ(read_time(parser, "2023-11-05 01:30 CDT"), "2023-11-05T06:30:00Z");
   EXPECT_EQ(read_time(parser, "2023-11-05 01:30 CST"), "2023-11-05T07:30:00Z");
+}
+
+TEST(TimeParser, ReadsATimeAlikeWhetherOrNotItFollowsOneOfTheSameDay) {
+  const auto described = [](TimeParser& parser, const std::string& text) {
+    const auto time = parser.parse(text);
+    if (!time) return std::string(parser.problem());
+    return fmt::format("{} {} {} {} {} {} {} {}", time->unix_time, time->in_doubt,
+                       static_cast<int>(time->flaw), time->repeats_after, time->zone_is_assumed,
+                       time->is_date_alone, time->may_be_interval, time->time_of_day.value_or(-1));
+  };
+  std::mt19937 random(::testing::UnitTest::GetInstance()->random_seed());
+  const auto filled = [&](std::string form) {
+    for (char& letter : form) {
+      if (const std::size_t kind = std::string_view("#h?").find(letter); kind != std::string_view::npos)
+        letter = static_cast<char>('0' + random() % std::array{10, 3, 7}.at(kind));
+    }
+    return form;
+  };
+  // The clocks change at 02:00, at midnight and by half an hour on some of these days.
+  for (const char* zone : {"UTC", "Europe/Brussels", "America/Havana", "Australia/Lord_Howe"}) {
+    TimeParser remembering(zone, std::nullopt);
+    TimeParser forgetting(zone, std::nullopt);
+    for (const char* date :
+         {"2024-03-31T", "2024-10-27 ", "2024-03-10 ", "2024-11-03T", "2024-04-07 ", "01/02/2024 ",
+          "13/02/2024 ", "24.02.05 ", "20240701T", "Jul 1, 2024 ", "1970-12-31 ", "2024-07-0# "}) {
+      for (const char* clock :
+           {"h#:?#", "h#:?#:?#", "24:00:0h", "h#:?#:?#.###", "h#:?#:?#,#", "0#:00:00.#########"}) {
+        for (const char* ending : {"", "Z", "-05:00", " +0h:00", " PM", " AM", " CET"}) {
+          for (int count = 0; count < 12; ++count) {
+            const std::string text = filled(fmt::format("{}{}{}", date, clock, ending));
+            forgetting.parse("");
+            ASSERT_EQ(described(remembering, text), described(forgetting, text)) << text << " in " << zone;
+          }
+        }
+      }
+    }
+  }
 }
 
 TEST(TimeParser, TheMachinesOwnZoneNeedsNoFile) {

@@ -1,6 +1,8 @@
 #include "clients/send/batch.h"
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
 #include <utility>
 
 namespace grove::send {
@@ -21,10 +23,14 @@ void Batch::append(Batch later) {
 // A counting sort, since there are far fewer moments than entries.
 void Batch::sort() {
   if (!std::exchange(first_line_out_of_order, std::nullopt)) return;
-  std::map<Moment, std::size_t> places;
-  for (const Entry& entry : entries) ++places[entry.moment];
-  std::size_t earlier = 0;
-  for (auto& [moment, place] : places) earlier += std::exchange(place, earlier);
+  absl::flat_hash_map<Moment, std::size_t> places;
+  std::vector<Moment> moments;
+  for (const Entry& entry : entries) {
+    if (places[entry.moment]++ == 0) moments.push_back(entry.moment);
+  }
+  std::ranges::sort(moments);
+  for (std::size_t earlier = 0; const Moment moment : moments)
+    earlier += std::exchange(places[moment], earlier);
   std::vector<Entry> sorted(entries.size());
   for (const Entry& entry : entries) sorted[places[entry.moment]++] = entry;
   entries = std::move(sorted);

@@ -176,12 +176,32 @@ TimeParser::TimeParser(const std::string& zone, std::optional<DateOrder> order)
 }
 
 void TimeParser::state_order(DateOrder order) {
+  same_day_.forget();
   order_holds_for_dots_ = order != DateOrder::year_first;
   order_ = order_holds_for_dots_ ? std::optional(order) : std::nullopt;
   short_dates_ = {stated_year(order), absl::ToCivilDay(absl::Now(), absl::UTCTimeZone())};
 }
 
+std::optional<TimeParser::Time> TimeParser::parse_in_same_day(std::string_view text) {
+  const std::optional<Micros> time_of_day = same_day_.time_of_day_in(text);
+  if (!time_of_day) return std::nullopt;
+  const Micros start = day_.time.unix_time - *day_.time.time_of_day;
+  if (!day_.has_one_offset) {
+    day_.has_one_offset = std::ranges::all_of(std::array{Micros{0}, day - second}, [&](Micros since) {
+      const absl::TimeZone::TimeInfo found = day_.zone.At(civil(day_.start + since));
+      return found.kind == absl::TimeZone::TimeInfo::UNIQUE && absl::ToUnixMicros(found.pre) == start + since;
+    });
+  }
+  if (!*day_.has_one_offset) return std::nullopt;
+  Time time = day_.time;
+  time.unix_time = start + *time_of_day;
+  time.time_of_day = time_of_day;
+  return time;
+}
+
 std::optional<TimeParser::Time> TimeParser::parse(std::string_view text) {
+  if (std::optional<Time> time = parse_in_same_day(text)) return time;
+  same_day_.forget();
   problem_ = "is not a time such as 2024-01-31 17:30:00, or seconds since 1970";
   if (text.size() > max_time_bytes) return std::nullopt;
   if (NumberText::scan(text)) return parse_number(text);
@@ -208,6 +228,11 @@ std::optional<TimeParser::Time> TimeParser::parse(std::string_view text) {
   auto time = zone ? in_zone(*clock, *zone) : std::nullopt;
   if (time) time->zone_is_assumed = zone_name.empty();
   if (time && !start.empty()) time->may_be_interval = may_be_interval(start, zone_name.substr(1));
+  // Only then would the day's other times teach it nothing, and have no problem to tell.
+  if (time && time->flaw == Time::Flaw::none && !time->in_doubt && start.empty() && !ends_day) {
+    day_ = {clock->time - clock->time % day, *zone, *time};
+    if (same_day_.remember(text, clock_text) != time->time_of_day) same_day_.forget();
+  }
   return time;
 }
 

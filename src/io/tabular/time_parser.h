@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "io/tabular/same_day.h"
 #include "io/tabular/short_dates.h"
 
 namespace grove {
@@ -51,7 +52,10 @@ class TimeParser {
 
   const ShortDates& short_dates() const { return short_dates_; }
 
-  void set_zone(absl::TimeZone zone) { zone_ = zone; }
+  void set_zone(absl::TimeZone zone) {
+    zone_ = zone;
+    same_day_.forget();
+  }
   // Unlike the constructor's, it also holds for 01.02.2024, which otherwise has the day first.
   void state_order(DateOrder order);
 
@@ -90,6 +94,15 @@ class TimeParser {
     std::vector<Format> formats_;
   };
 
+  // Of the time that `same_day_` remembers.
+  struct Day {
+    Micros start = 0;  // As the clock showed it.
+    absl::TimeZone zone;
+    Time time;
+    std::optional<bool> has_one_offset;  // Found out when a second time of it comes.
+  };
+
+  std::optional<Time> parse_in_same_day(std::string_view text);
   bool may_be_interval(std::string_view start, std::string_view end);
   std::optional<Time> parse_number(std::string_view text);
   std::optional<ClockReading> parse_clock(const std::string& text);
@@ -105,6 +118,8 @@ class TimeParser {
   Formats unambiguous_;
   Formats day_first_;
   Formats month_first_;
+  SameDay same_day_;
+  Day day_;
   std::string_view problem_;
   std::map<std::string, std::string, std::less<>> starts_by_end_;  // Of what may be intervals.
   bool has_offsets_ = false;
