@@ -145,6 +145,8 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [Rounds stay open for writers that back off](writers-that-back-off.md)
 - [Line protocol at speed](line-protocol-speed.md)
 - [Small posts, and the loggers' way through the spool](small-posts.md)
+- [Forwarded posts, and the limit for small ones](forwarded-and-small-posts.md)
+- [The clients on inputs that nobody had tuned to](clients-on-other-shapes.md)
 - [A site goes on by itself: a host that stops, and a takeover with a backlog](a-site-goes-on-by-itself.md)
 
 ## Held values
