@@ -46,6 +46,9 @@ class Transport {
   // A hint from poll, for the sleep that follows: little can be done before this connection speaks, so other
   // connections' events may wait for that, or for `until` at the latest.
   virtual void doze(ConnectionId /*awaited*/, Micros /*until*/) {}
+  // A hint that lasts: once the start of a long write has come, what follows it on that connection may wait
+  // this long, so that one wake-up reads more.
+  virtual void set_gathering_time(Micros /*time*/) {}
   // It costs system calls, so ask only when in doubt.
   virtual Transit transit(ConnectionId /*connection*/) const { return {}; }
   // How long input has lately waited on this machine before it was read: the measure of a busy processor.

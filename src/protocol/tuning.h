@@ -248,6 +248,10 @@ inline constexpr std::uint32_t least_convoys_per_window = 4;
 inline constexpr std::uint32_t convoy_partial_rounds = 16;
 // To hold that many, a partial may take this part of the time between frames on its link.
 inline constexpr Micros partials_per_quiet_time = 16;
+// A relay lets a frame that is coming in gather for this part of that time...
+inline constexpr Micros gatherings_per_quiet_time = 4;
+// ...and at most this long, so that its reports still keep the link's window open.
+inline constexpr Micros longest_gathering = link_window_time / 5;
 // A tempo is in every relay's orders, so it changes only when it, or a hold, is out by this factor.
 inline constexpr double rough_tolerance = 1.5;
 

@@ -404,6 +404,15 @@ Credit convoy_credit(std::uint64_t serial, Round floor) {
   return {.serial = serial, .floor = floor, .window = 64, .is_loaded = true, .framing = {16, 500, true}};
 }
 
+TEST_F(RelayTest, LetsInputGatherOnlyInConvoys) {
+  give_orders({left});
+  EXPECT_EQ(transport.gathering_time, 0);
+  hear(parent, convoy_credit(2, 0));
+  EXPECT_EQ(transport.gathering_time, longest_gathering);
+  hear(parent, Credit{.serial = 3, .window = 64, .is_loaded = true});
+  EXPECT_EQ(transport.gathering_time, 0);
+}
+
 TEST_F(RelayTest, InConvoysAnAckRidesWithTheNextStrideOfCreditOrGoesAfterTheQuietTime) {
   give_orders({left});
   hear(parent, convoy_credit(2, 0));

@@ -46,6 +46,7 @@ class RecordingTransport final : public Transport {
   void send(ConnectionId connection, ByteView bytes) override { ByteWriter(sent[connection]).raw(bytes); }
   void close(ConnectionId connection) override { closed.insert(connection); }
   void doze(ConnectionId awaited, Micros /*until*/) override { dozed_for = awaited; }
+  void set_gathering_time(Micros time) override { gathering_time = time; }
 
   // The bodies of the frames of this type since the last call for the type.
   std::vector<Bytes> take(ConnectionId connection, MessageType type) {
@@ -76,6 +77,7 @@ class RecordingTransport final : public Transport {
   std::map<ConnectionId, Bytes> sent;
   std::set<ConnectionId> closed;
   ConnectionId dozed_for = 0;
+  Micros gathering_time = 0;
 
  private:
   std::map<std::pair<ConnectionId, MessageType>, std::size_t> taken_bytes_;

@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t max_read_bytes = std::size_t{128} << 10;
 constexpr std::size_t max_write_bytes = std::size_t{128} << 10;
 constexpr std::size_t one_packet_bytes = 1448;
+// Gathering ends early at this, so it never slows a fast link.
+constexpr std::size_t max_gathered_bytes = std::size_t{60} << 10;
 constexpr Micros resolver_check_period = 2 * millisecond;
 
 // Left uninitialized, so that only the pages in use are resident.
@@ -85,6 +87,7 @@ void Connection::note_progress() {
 
 void Connection::on_timer() {
   if (stage_ == Stage::resolving) return connect_if_resolved();
+  if (stage_ == Stage::open) return on_ready(EPOLLIN);
   std::string reason = stage_ == Stage::failed ? failure_ : "timed out";
   if (destination_ && destination_->chosen)
     reason = destination_->addresses->explain(reason, *destination_->chosen);
@@ -106,7 +109,10 @@ void Connection::on_ready(std::uint32_t epoll_events) {
 void Connection::receive() {
   ReadBuffers& buffers = read_buffers();
   const auto [size, waited] = receive_stamped(socket_, buffers.ciphertext);
-  if (size < 0 && errno == EAGAIN) return;
+  if (size < 0 && errno == EAGAIN) {
+    if (stage_ == Stage::open) await_rest_of_record(/*may_gather=*/false);
+    return;
+  }
   if (size <= 0) return fail_soon(size == 0 ? "closed by the peer" : std::strerror(errno));
 
   ByteView input(buffers.ciphertext, static_cast<std::size_t>(size));
@@ -114,13 +120,23 @@ void Connection::receive() {
   if (stage_ != Stage::open || input.empty()) return;
   const ByteView plaintext = session_->decrypt(input, buffers.plaintext, ciphertext_.tail());
   ciphertext_.consume(0);
-  await_bytes(session_->awaited_bytes());
-  if (!plaintext.empty()) owner_.on_plaintext(*this, plaintext, waited);
+  const bool has_gathered = gathering_until_ != never;
+  // Gathering is a wait by choice.
+  const Micros lag =
+      has_gathered ? std::clamp<Micros>(EventLoop::now() - gathering_until_, 0, waited) : waited;
+  // On a link that brings no whole record in that time, gathering again would only add wake-ups.
+  await_rest_of_record(/*may_gather=*/!has_gathered || !plaintext.empty());
+  if (!plaintext.empty()) owner_.on_plaintext(*this, plaintext, lag);
 }
 
 // On a slow link each packet of a long record would otherwise wake the process for nothing.
-void Connection::await_bytes(std::size_t count) {
-  const std::size_t mark = count > one_packet_bytes ? count : 1;
+void Connection::await_rest_of_record(bool may_gather) {
+  const std::size_t rest = session_->awaited_bytes();
+  const bool is_long = rest > one_packet_bytes;
+  const Micros time = is_long && may_gather ? owner_.gathering_time() : 0;
+  gathering_until_ = time > 0 ? EventLoop::now() + time : never;
+  timer_.set(gathering_until_);
+  const std::size_t mark = time > 0 ? max_gathered_bytes : is_long ? rest : 1;
   if (std::exchange(low_water_bytes_, mark) != mark) set_low_water_mark(socket_, mark);
 }
 

@@ -24,6 +24,8 @@ class Connection final : private EventLoop::Watcher {
     virtual ~Owner() = default;
     virtual bool is_shut_out(const Peer& peer, std::uint32_t key_generation) const = 0;
     virtual const TlsContext& newest_context() const = 0;
+    // As for Transport::set_gathering_time.
+    virtual Micros gathering_time() const = 0;
     virtual void on_authenticated(Connection& connection) = 0;
     // It has `waited` this long to be read.
     virtual void on_plaintext(Connection& connection, ByteView plaintext, Micros waited) = 0;
@@ -79,7 +81,7 @@ class Connection final : private EventLoop::Watcher {
   void finish_connecting();
   void receive();
   bool fail_if_shut_out(const Peer& proven);
-  void await_bytes(std::size_t count);
+  void await_rest_of_record(bool may_gather);
   void shake_hands(ByteView& input);
   void note_progress();
   bool encrypt_more();
@@ -101,6 +103,7 @@ class Connection final : private EventLoop::Watcher {
   ByteQueue ciphertext_;
   std::uint64_t bytes_under_key_ = 0;
   std::size_t low_water_bytes_ = 1;
+  Micros gathering_until_ = never;
 
   TlsContext context_;
   Peer peer_;

@@ -104,6 +104,7 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
   TransportLimits limits;
   Machine* machine = nullptr;
   Micros lag = 0;
+  Micros gathering = 0;
   std::function<void(std::string_view)> write_note;
   std::vector<std::shared_ptr<Listener>> listeners;
 
@@ -174,6 +175,8 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
   }
 
   const TlsContext& newest_context() const override { return context_; }
+
+  Micros gathering_time() const override { return gathering; }
 
   bool is_shut_out(const Peer& peer, std::uint32_t key_generation) const override {
     const auto current = key_generations_.find(peer);
@@ -304,6 +307,8 @@ void TlsTransport::note_protocol_error(ConnectionId connection, std::string_view
 }
 
 void TlsTransport::doze(ConnectionId awaited, Micros until) { state_->doze(awaited, until); }
+
+void TlsTransport::set_gathering_time(Micros time) { state_->gathering = time; }
 
 Transit TlsTransport::transit(ConnectionId connection) const { return state_->transit(connection); }
 

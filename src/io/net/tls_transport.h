@@ -53,6 +53,7 @@ class TlsTransport final : public Transport {
   void note_protocol_error(ConnectionId connection, std::string_view reason) override;
   // The whole loop dozes.
   void doze(ConnectionId awaited, Micros until) override;
+  void set_gathering_time(Micros time) override;
   Transit transit(ConnectionId connection) const override;
   // A secret that only its two ends have. Empty unless it is open.
   Bytes binding(ConnectionId connection) const;

@@ -31,6 +31,7 @@ class WideLinks final : public Transport, public Machine {
     network_.note_protocol_error(connection, reason);
   }
   void doze(ConnectionId awaited, Micros until) override { network_.doze(awaited, until); }
+  void set_gathering_time(Micros time) override { network_.set_gathering_time(time); }
   Transit transit(ConnectionId connection) const override;
   Micros lag() const override { return network_.lag(); }
   Micros processor_time() const override { return network_.processor_time(); }

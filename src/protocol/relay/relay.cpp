@@ -45,6 +45,7 @@ Micros Relay::poll(Micros now) {
   wake = std::min(wake, supplements_.poll(*forwarder_, now));
   wake = std::min(wake, sources_.poll(now));
   wake = std::min(wake, samples_.send(mesh_.channel_up(), now, mesh_.round_patience()));
+  transport_.set_gathering_time(gathering_time_for(forwarder_->credit().framing.quiet_time()));
   if (const auto input = forwarder_->awaited_input()) {
     doze_for(*input, now);
   } else {

@@ -11,6 +11,11 @@ inline Micros round_patience_for(Micros period) {
   return period > between_nodes.answer_time ? std::min(period, longest_round_patience) : 0;
 }
 
+// How long a relay may leave input unread while more of it comes. It is 0 outside convoys.
+inline Micros gathering_time_for(Micros quiet_time) {
+  return std::min(quiet_time / gatherings_per_quiet_time, longest_gathering);
+}
+
 // Decides when to probe a peer, and when it counts as silent. It learns the link's round trip from the
 // answers.
 class Liveness {
@@ -61,7 +66,10 @@ class Liveness {
  private:
   Micros answer_time(Micros now) const;
   Micros first_needed_probe(Micros now) const;
-  Micros lag_allowance() const { return std::min(patience_per_lag * lag_, silence_before_closing); }
+  // For the time that a probe and its answer may lie unread.
+  Micros lag_allowance() const {
+    return std::min(patience_per_lag * lag_, silence_before_closing) + gathering_time_for(quiet_time_);
+  }
   Micros extra_patience(const Pacer& pacer, Micros now) const;
 
   Vigilance vigilance_;
