@@ -32,8 +32,7 @@ void PendingRounds::add(const Partial& partial) {
   block.waves.add(partial);
 
   const std::size_t packed_bytes = block.packed_bytes + Packed::size_bytes(partial);
-  const bool is_next = &block == &blocks_.begin()->second;
-  if (block.sums.empty() && !(is_next && columns_.size() < least_series_to_join) &&
+  if (block.sums.empty() && !goes_straight_to_table(block, partial) &&
       packed_bytes < columns_.size() * block_rounds_ * SumTable::cell_bytes) {
     block.packed.push_back({{.rounds = partial.rounds,
                              .cover = partial.cover,
@@ -61,6 +60,11 @@ void PendingRounds::add_sums(SumTable& sums, const Partial& partial, RoundRange 
   const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
   sums.ensure_cells(columns_.size() * block_rounds_);
   sums.add(partial, rounds, {cells, offset});
+}
+
+bool PendingRounds::goes_straight_to_table(const Block& block, const Partial& partial) const {
+  if (&block != &blocks_.begin()->second || columns_.size() >= least_series_to_join) return false;
+  return last_was_worth_a_table_ || (block.packed.empty() && partial.rounds.size() < least_rounds_to_join);
 }
 
 // A series that several parts have is added up more quickly in a table.
@@ -110,7 +114,8 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   partial.rounds = {first, std::min(end, first + max_bytes / row_bytes + 1)};
 
   size_bytes_ -= block.size_bytes();
-  if (is_worth_a_table(*partial.cover)) unpack(block);
+  last_was_worth_a_table_ = is_worth_a_table(*partial.cover);
+  if (last_was_worth_a_table_) unpack(block);
   const auto offset = static_cast<std::uint32_t>(first - start);
   block.sums.empty() ? take_packed(block, partial)
                      : block.sums.take(partial, {first_cells(*partial.cover), offset});

@@ -38,8 +38,9 @@ class PendingRounds {
   // Single skips past this are only counted, which bounds their memory and the time to sort them.
   static constexpr std::size_t max_skips = std::size_t{1} << 16;
 
-  // With fewer series, a table costs less than keeping a copy of each partial.
+  // With fewer series, a table costs less than keeping a copy of each partial, unless those are long.
   static constexpr std::size_t least_series_to_join = 64;
+  static constexpr std::size_t least_rounds_to_join = 8;
 
   struct Packed {
     Partial partial;  // Without its names and waves.
@@ -77,6 +78,7 @@ class PendingRounds {
   Block& block_at(Round start);
   void unpack(Block& block);
   void add_sums(SumTable& sums, const Partial& partial, RoundRange rounds);
+  bool goes_straight_to_table(const Block& block, const Partial& partial) const;
   bool is_worth_a_table(const Cover& joined) const;
   static void take_packed(Block& block, Partial& partial);
   const std::vector<std::uint32_t>& first_cells(const Cover& cover);
@@ -88,6 +90,7 @@ class PendingRounds {
   SumTable spare_sums_;      // Its table, which is all 0 again.
   std::size_t size_bytes_ = 0;
   std::size_t skip_count_ = 0;
+  bool last_was_worth_a_table_ = true;
   std::unordered_map<SeriesId, std::uint32_t> columns_;
   std::vector<SeriesId> column_series_;
   std::vector<Union> unions_;  // The last used first.
