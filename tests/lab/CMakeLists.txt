@@ -1,1 +1,1 @@
-grove_test(lab grove_cluster grove_generate)
+grove_test(lab grove_cluster grove_forked_relays grove_generate)

@@ -13,9 +13,13 @@
 #include "base/errors.h"
 #include "io/net/descriptor.h"
 #include "lab/forked_relays/huge_heap.h"
+#include "lab/forked_relays/own_code.h"
 
 namespace grove::lab {
 namespace {
+
+// Moving a page that fewer share takes only a moment, and their functions keep their names in a profile.
+constexpr std::size_t least_relays_with_own_code = 1000;
 
 // The kernel shows the arguments' own memory as the command line.
 void take_a_relays_name(const std::string& settings, std::span<char*> arguments) {
@@ -34,6 +38,7 @@ void take_a_relays_name(const std::string& settings, std::span<char*> arguments)
 }  // namespace
 
 std::optional<std::filesystem::path> fork_relays(std::span<char*> arguments) {
+  if (arguments.size() / 2 >= least_relays_with_own_code) run_from_own_copy_of_code();
   std::vector<pid_t> children;
   for (std::size_t pair = 1; pair + 1 < arguments.size(); pair += 2) {
     std::string settings = arguments[pair];

@@ -11,7 +11,6 @@
 namespace grove::lab {
 namespace {
 
-constexpr std::size_t huge_page_bytes = std::size_t{2} << 20;
 constexpr std::size_t piece_bytes = std::size_t{64} << 10;  // Too small for a mapping of its own.
 constexpr std::size_t pieces_beyond = 4;                    // Some fit in the heap as it was.
 
