@@ -68,14 +68,16 @@ std::vector<std::string> trouble_problems(const Health& health) {
 }
 
 std::set<SegmentId> segments_heard_from(const Health& health) {
-  std::map<SegmentId, std::size_t> reports;
-  for (const TroubleNews& news : health.leader.findings.gateways)
-    reports[news.segment] += std::ranges::none_of(news.troubles, &Trouble::is_of_sender) ? 1 : 0;
-  std::map<SegmentId, std::size_t> leases;
+  std::vector<std::size_t> reports(health.view.campus().segments.size());
+  for (const TroubleNews& news : health.leader.findings.gateways) {
+    if (news.segment < reports.size() && std::ranges::none_of(news.troubles, &Trouble::is_of_sender))
+      ++reports[news.segment];
+  }
+  std::vector<std::size_t> leases(reports.size());
   for (const auto& [number, segment] : health.binding_leases()) ++leases[segment];
   std::set<SegmentId> heard;
-  for (const auto& [segment, count] : leases) {
-    if (reports[segment] >= count) heard.insert(segment);
+  for (SegmentId segment = 0; segment < leases.size(); ++segment) {
+    if (leases[segment] > 0 && reports[segment] >= leases[segment]) heard.insert(heard.end(), segment);
   }
   return heard;
 }

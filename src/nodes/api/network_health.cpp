@@ -1,6 +1,6 @@
 #include "nodes/api/network_health.h"
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
 
 #include "planner/network.h"
 #include "protocol/wire/pacer.h"
@@ -11,7 +11,7 @@ namespace {
 // Below this, the steps in which relays report would decide the estimate.
 constexpr double least_telling_load = 0.002;
 
-using UseByEnds = std::map<std::pair<NodeId, NodeId>, LinkUse>;
+using UseByEnds = absl::flat_hash_map<std::pair<NodeId, NodeId>, LinkUse>;
 
 // It may come from a bulletin, and a status is worth having without it.
 std::vector<UseNews> decode_use(std::string_view coded) try {
