@@ -10,11 +10,15 @@ namespace {
 // Each costs time for every sensor or reading, and a leader that is busy for long passes for dead.
 constexpr std::size_t target_entry_sensors = std::size_t{1} << 14;
 constexpr std::size_t target_entry_supplements = std::size_t{1} << 16;
+// A supplement that only seals costs as much as this many readings.
+constexpr std::size_t least_supplement_readings = 64;
 
-bool has_retired(const SensorSet& sensors, const Campus& campus) {
-  bool found = false;
-  if (campus.version > 1) sensors.for_each([&](SensorId id) { found |= campus.sensors[id].retired(); });
-  return found;
+std::size_t sensors_in(const GatewayReport& report) {
+  const auto* const of_seats = std::get_if<SeatReport>(&report.content);
+  if (of_seats == nullptr) return 0;
+  std::size_t seated = 0;
+  for (const SeatedLease& lease : of_seats->leases) seated += lease.seats.sensors().size();
+  return std::max<std::size_t>(of_seats->wanted.size(), seated);
 }
 
 // Stands for the last grant to any other source or run from which the request would take a sensor. 0 if there
@@ -165,7 +169,7 @@ void Questions::answer_supplement(const Ticket& ticket, std::uint64_t token, Way
   SupplementReply reply{ticket, {}, std::move(way)};
   if (const Lease* lease = committed_.leases().find(token)) {
     reply.answer = {lease->binds(), lease->binding_state(*committed_.campus(), host_.unix_time())};
-    reply.answer.is_outdated = has_retired(lease->sensors, *committed_.campus());
+    reply.answer.is_outdated = committed_.prepared_campus()->retired.overlaps(lease->sensors);
   }
   if (Channel* const channel = next_channel_of(reply, mesh_)) channel->send(reply);
 }
@@ -176,7 +180,7 @@ void Questions::answer_supplements(Micros now) {
   for (std::uint64_t readings = 0; readings < target_entry_supplements && !supplements_.empty();
        supplements_.pop_front()) {
     auto& [ticket, supplement, ride, way] = supplements_.front();
-    readings += supplement.reading_count() + supplement.repeats.size() + 1;
+    readings += supplement.reading_count() + supplement.repeats.size() + least_supplement_readings;
     LogFeed::Answer answer = [this, ticket = ticket, token = supplement.token, way = std::move(way)](
                                  Ledger::Outcome&) { answer_supplement(ticket, token, way); };
     feed_.add(std::move(supplement), std::move(answer));
@@ -187,8 +191,7 @@ void Questions::answer_reports() {
   for (std::size_t sensors = 0; sensors < target_entry_sensors && !reports_.empty(); reports_.pop_front()) {
     GatewayRequest& request = reports_.front();
     report_places_.erase(key_of(request));
-    const auto* const of_seats = std::get_if<SeatReport>(&request.report.content);
-    sensors += 1 + (of_seats != nullptr ? of_seats->wanted.size() : 0);
+    sensors += 1 + sensors_in(request.report);
     answer(std::move(request.report),
            [this, ticket = request.ticket, number = request.number](GatewayAnswer given) {
              send(GatewayReply{ticket, number, std::move(given)});
