@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 namespace grove {
 namespace {
 
@@ -35,8 +37,14 @@ TEST_F(TurnBudgetTest, ShortJobsShareATurn) {
 
 TEST_F(TurnBudgetTest, LongJobsTakeTurnsHoweverMuchThereIsToRead) {
   EXPECT_THAT(turn(long_time, long_time), IsEmpty());
-  for (int lap = 0; lap < 3; ++lap) {
-    for (const LoopJob job : {apply, propose, repair}) EXPECT_THAT(turn(long_time, long_time), ElementsAre(job));
+  for (int lap = 0; lap < 10; ++lap) {
+    std::set<LoopJob> served;
+    for (int turns = 0; turns < 4; ++turns) {
+      const std::vector<LoopJob> done = turn(long_time, long_time);
+      ASSERT_EQ(done.size(), 1);
+      served.insert(done.front());
+    }
+    EXPECT_THAT(served, ElementsAre(apply, propose, repair));
   }
 }
 

@@ -30,8 +30,8 @@ std::vector<Mapping> read_only_files() {
     std::string rights;
     std::istringstream(line) >> std::hex >> start >> dash >> end >> rights;
     if (line.find('/') == std::string::npos || (rights != "r--p" && rights != "r-xp")) continue;
-    // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    mappings.push_back({reinterpret_cast<void*>(start), end - start, PROT_READ | (rights[2] == 'x' ? PROT_EXEC : 0)});
+    void* const address = reinterpret_cast<void*>(start);  // NOLINT(performance-no-int-to-ptr)
+    mappings.push_back({address, end - start, rights == "r-xp" ? PROT_READ | PROT_EXEC : PROT_READ});
   }
   return mappings;
 }

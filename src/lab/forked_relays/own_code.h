@@ -2,7 +2,8 @@
 
 namespace grove::lab {
 
-// Replaces all read-only mappings of files, which are the program and its libraries, with copies in huge pages.
+// Replaces all read-only mappings of files, which are the program and its libraries, with copies in huge
+// pages.
 //
 // To compact memory, Linux takes a small page from every process that maps it, and they all wait until it has
 // moved. With 12,000 relays that takes a second at a time, and stops the replicas too, which use the same

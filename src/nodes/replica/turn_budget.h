@@ -8,9 +8,9 @@
 
 namespace grove {
 
-// Keeps a replica's long jobs out of each other's turns of the loop. Between two turns, what the first job has
-// made is sent, and peers are heard. A job that is put off gets a later turn whatever else that holds, so none
-// can starve.
+// Keeps a replica's long jobs out of each other's turns of the loop. Between two turns, what the first job
+// has made is sent, and peers are heard. A job that is put off gets a later turn whatever else that holds, so
+// none can starve.
 class TurnBudget {
  public:
   // No job begins later in a turn, unless the turn is its own.

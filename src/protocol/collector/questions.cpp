@@ -13,14 +13,6 @@ constexpr std::size_t target_entry_supplements = std::size_t{1} << 16;
 // A supplement that only seals costs as much as this many readings.
 constexpr std::size_t least_supplement_readings = 64;
 
-std::size_t sensors_in(const GatewayReport& report) {
-  const auto* const of_seats = std::get_if<SeatReport>(&report.content);
-  if (of_seats == nullptr) return 0;
-  std::size_t seated = 0;
-  for (const SeatedLease& lease : of_seats->leases) seated += lease.seats.sensors().size();
-  return std::max<std::size_t>(of_seats->wanted.size(), seated);
-}
-
 // Stands for the last grant to any other source or run from which the request would take a sensor. 0 if there
 // is none. A gateway's pass says by itself whether it is out of date.
 std::uint64_t challenge_for(const Request& request, const Ledger& ledger) {
@@ -191,7 +183,8 @@ void Questions::answer_reports() {
   for (std::size_t sensors = 0; sensors < target_entry_sensors && !reports_.empty(); reports_.pop_front()) {
     GatewayRequest& request = reports_.front();
     report_places_.erase(key_of(request));
-    sensors += 1 + sensors_in(request.report);
+    const auto* const of_seats = std::get_if<SeatReport>(&request.report.content);
+    sensors += 1 + (of_seats != nullptr ? of_seats->wanted.size() : 0);
     answer(std::move(request.report),
            [this, ticket = request.ticket, number = request.number](GatewayAnswer given) {
              send(GatewayReply{ticket, number, std::move(given)});
