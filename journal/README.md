@@ -23,6 +23,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [How long to hold a round](hold-policies.md)
 - [Window and block sizes](windows-and-blocks.md). **Partly replaced** by [convoys.md](convoys.md).
 - [Convoys: frames, blocks and the allowance, sized together](convoys.md)
+- [Fewer wake-ups for a frame, and a cheaper store](gathering-and-splicing.md)
 - [One flow control, on what relays measure](measured-load.md)
 - [A link that is slower than stated](slow-links.md)
 
