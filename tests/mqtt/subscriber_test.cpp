@@ -69,6 +69,18 @@ class Rig : public Subscriber::Listener {
   void on_possible_loss() override { ++possible_losses; }
   void on_warning(const std::string&) override {}
   void on_mark() override { taken_at_marks.push_back(taken.size()); }
+  void on_bookmark(std::size_t) override { has_found_bookmark = true; }
+
+  // Another client goes on in the session, and knows only where these notes ended.
+  void succeed(const std::vector<Bytes>& former_notes) {
+    notes.clear();
+    taken.clear();
+    seed += 100'000;
+    restart();
+    if (const auto bookmark = Subscriber::bookmark_in(former_notes))
+      subscriber->set_former_bookmarks({*bookmark});
+    settle();
+  }
 
   ModelBroker broker;
   std::vector<std::string> filters;
@@ -88,6 +100,7 @@ class Rig : public Subscriber::Listener {
   int possible_losses = 0;
   std::vector<std::string> losses;
   std::vector<std::size_t> taken_at_marks;
+  bool has_found_bookmark = false;
 };
 
 // Publishes, and cuts the connection or kills the subscriber, at random points of both streams.
@@ -542,6 +555,47 @@ TEST(Subscriber, AnotherClientsMessageStaysInDoubtHoweverOftenItComes) {
   rig.restart();
   rig.settle();
   EXPECT_THAT(rig.taken, ElementsAre("sent", "new"));
+}
+
+TEST(Subscriber, FindsABookmarkOnlyIfAllLaterMessagesAreStillToCome) {
+  int found = 0;
+  for (unsigned seed = 0; seed < 400; ++seed) {
+    std::mt19937 random(seed);
+    Rig rig({.ids = seed % 4 == 0 ? lowest_free : count_up});
+    std::set<std::string> missing;
+    const auto run = [&](unsigned steps) {
+      for (; steps > 0; --steps) {
+        const auto draw = random() % 31;
+        if (draw < 10) rig.broker.publish("site/a", *missing.insert(std::to_string(random())).first);
+        if (draw / 10 == 1) rig.run_subscriber();
+        if (draw / 10 == 2) rig.run_broker(random() % 5);
+        if (draw == 30) rig.reconnect();
+      }
+    };
+    run(40);
+    const std::vector<Bytes> old_notes = rig.notes;
+    for (const std::string& payload : rig.taken) missing.erase(payload);
+    run(random() % 30);
+    rig.succeed(old_notes);
+    for (const std::string& payload : rig.taken) missing.erase(payload);
+    for (const std::string& payload : rig.doubted) missing.erase(payload);
+    if (rig.has_found_bookmark) ASSERT_THAT(missing, IsEmpty()) << seed;
+    found += rig.has_found_bookmark;
+  }
+  EXPECT_GT(found, 40);
+}
+
+TEST(Subscriber, TellsOfAMessageThatIsDroppedBehindABookmark) {
+  Rig rig;
+  rig.broker.publish("site/a", "read");
+  rig.settle();
+  rig.broker.lose_connection();
+  rig.broker.publish("site/a", "queued");
+  rig.broker.expire_one();
+  rig.broker.publish("site/a", "queued later");
+  rig.succeed(std::vector(rig.notes));
+  EXPECT_TRUE(rig.has_found_bookmark);
+  EXPECT_EQ(rig.possible_losses, 1);
 }
 
 TEST(Subscriber, ASkipInIdsThatHaveRisenByOneIsADropAtAnyBroker) {

@@ -5,6 +5,7 @@
 
 #include "gateway/admission/awaited_writers.h"
 #include "gateway/admission/hold_ways.h"
+#include "gateway/admission/input_notes.h"
 #include "gateway/admission/recent_readings.h"
 #include "gateway/admission/seat_keeper.h"
 #include "gateway/admission/unanswered_writes.h"
@@ -100,6 +101,8 @@ class Admission {
   HoldKeeper holds;
   SeatKeeper seats;
   AwaitedWriters writers{spool, sealer, settings.lateness};
+  // From this host's copy of the journal that it has just left. That copy may be old.
+  std::vector<SparkplugSession> former_sessions;
   // Shared, since an answer may be watched for longer than the term lasts.
   const std::shared_ptr<UnansweredWrites> unanswered = std::make_shared<UnansweredWrites>();
 

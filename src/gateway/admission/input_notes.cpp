@@ -119,6 +119,17 @@ std::set<std::string> sessions_with_notes(const Spool& spool) {
   return sessions;
 }
 
+std::vector<SparkplugSession> sparkplug_sessions(const Spool& spool) {
+  std::vector<SparkplugSession> sessions;
+  for (const std::string& name : sessions_with_notes(spool)) {
+    SparkplugSession session{spool.notes(name), spool.notes(sparkplug_key_prefix + name)};
+    std::erase(session.receipts, Bytes());
+    std::erase(session.births, Bytes());
+    if (!session.births.empty()) sessions.push_back(std::move(session));
+  }
+  return sessions;
+}
+
 void rename_notes(Spool& spool, const std::string& from, const std::string& to) {
   const std::map<std::string, std::vector<Bytes>> all = spool.all_notes();
   for (const auto& [key, notes] : all) {

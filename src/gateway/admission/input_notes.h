@@ -49,6 +49,13 @@ struct KeptClientId {
 // Throws MalformedInput.
 KeptClientId noted_client_id(const Spool& spool, const std::string& session);
 
+// What a journal knew of a broker's Sparkplug nodes, and of the messages that had brought that.
+struct SparkplugSession {
+  std::vector<Bytes> receipts;
+  std::vector<Bytes> births;
+};
+std::vector<SparkplugSession> sparkplug_sessions(const Spool& spool);
+
 // A cleared note is empty.
 bool has_content(const std::vector<Bytes>& notes);
 std::set<std::string> sessions_with_notes(const Spool& spool);

@@ -95,6 +95,11 @@ CopyReach reach_of(const journal::Copy& copy) {
   return reach;
 }
 
+std::vector<SparkplugSession> sparkplug_sessions_in(const journal::Copy& copy) {
+  const std::optional<Fold> fold = state_of(copy);
+  return fold ? sparkplug_sessions(*fold->folded) : std::vector<SparkplugSession>();
+}
+
 bool has_all_undelivered(const journal::Copy& copy) {
   const std::optional<Fold> fold = state_of(copy);
   return fold && fold->snapshots.start_for(*fold->cargo) >= copy.outline().first_index();

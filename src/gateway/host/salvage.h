@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/admission/input_notes.h"
 #include "gateway/admission/sealer.h"
 #include "gateway/journal/copy.h"
 #include "gateway/spool/spool.h"
@@ -21,6 +22,7 @@ void note_lister(Spool& spool, const journal::HostName& host);
 // Null if it has none.
 std::shared_ptr<const Campus> campus_in(const journal::Copy& copy);
 CopyReach reach_of(const journal::Copy& copy);
+std::vector<SparkplugSession> sparkplug_sessions_in(const journal::Copy& copy);
 // No reading before its first record is undelivered.
 bool has_all_undelivered(const journal::Copy& copy);
 

@@ -118,6 +118,7 @@ bool Scribe::leave_journal(Micros now) {
   }
   if (!journal_) return true;
   if (leaves_retired_journal_ && !(list_behind_damage() && list_unsaved())) return false;
+  former_sessions_ = sparkplug_sessions_in(journal_->copy());
   close_journal(now);
   return true;
 }
@@ -313,6 +314,7 @@ bool Scribe::exchange(Host& host, Instant now, Micros patience) {
     office.snapshots.note_start(journal_->copy().outline().first_index(), *office.folded);
     refuse_foreign_spool(*office.folded, *host.campus());
     host.lead(*std::exchange(office.folded, std::nullopt), now);
+    host.admission().former_sessions = std::exchange(former_sessions_, {});
   }
   if (!end_write(office, host, now) || host.signs_off()) return has_work;
   make_room(office, host, now.steady);

@@ -104,6 +104,7 @@ class Scribe {
   std::optional<RefusalLister> refusals_;  // For as long as the journal.
   Micros orphan_since_ = never;
   std::optional<CopyReach> reach_;
+  std::vector<SparkplugSession> former_sessions_;  // Until the host next leads.
 
   std::optional<Office> office_;
   std::uint64_t followings_ = 0;  // The journal's count when the office began.

@@ -31,6 +31,12 @@ mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const
   return settings;
 }
 
+void write_rebirth_requests(const std::vector<std::string>& nodes, Micros unix_time, Bytes& out) {
+  for (const std::string& node : nodes)
+    mqtt::write_publish(out, sparkplug::command_topic(node),
+                        sparkplug::rebirth_request(unix_time / millisecond));
+}
+
 }  // namespace
 
 TopicNames MqttSettings::names_in(std::string_view filter, std::string_view topic) const {
@@ -73,6 +79,7 @@ void BrokerReader::restore(const Admission& admission) {
   }
   subscriber_.set_round(admission.campus().round_period);
   sparkplug_.host.restore(notes(sparkplug_key_prefix));
+  if (notes("").empty() && notes(sparkplug_key_prefix).empty()) consider(admission.former_sessions);
   for (const Bytes& note : notes(watch_key_prefix)) births_watched_until_ = ByteReader(note).number<Micros>();
   wills_.restore(notes(wills_key_prefix), admission.campus());
   orphans_.restore(notes(orphans_key_prefix), admission.campus());
@@ -85,6 +92,19 @@ void BrokerReader::restore(const Admission& admission) {
   });
   absent_ = absent_sessions_of(admission);
   detours_.restore(admission.spool, note_key_, absent_.left_out);
+}
+
+// Only the births are taken. The other host may have counted later messages without answering them, so the
+// receipts would pass those for new.
+void BrokerReader::consider(std::span<const SparkplugSession> former_sessions) {
+  std::vector<mqtt::Bookmark> bookmarks;
+  for (const SparkplugSession& session : former_sessions) {
+    if (const std::optional<mqtt::Bookmark> bookmark = mqtt::Subscriber::bookmark_in(session.receipts)) {
+      bookmarks.push_back(*bookmark);
+      former_births_.push_back(session.births);
+    }
+  }
+  subscriber_.set_former_bookmarks(std::move(bookmarks));
 }
 
 void BrokerReader::prepare(const Admission& admission) {
@@ -116,6 +136,10 @@ void BrokerReader::connect(Micros now, Bytes& out, bool may_be_retired) {
   if (starts_with_mark_) subscriber_.mark_start();
   sparkplug_.host.connect(now, subscriber_.is_told_of_starts());
   if (mark_ == EditMark::set) mark_ = EditMark::owed;
+}
+
+void BrokerReader::ask_for_births(Micros unix_time, Bytes& out) const {
+  write_rebirth_requests(sparkplug_.host.nodes(), unix_time, out);
 }
 
 bool BrokerReader::needs_mark(const Admission& admission) {
@@ -206,10 +230,7 @@ std::size_t BrokerReader::Burst::receive(ByteView input, bool has_room) {
 }
 
 void BrokerReader::Burst::tend(Bytes& out) {
-  for (const std::string& node : reader_.sparkplug_.tend({table, batch, steady_now_})) {
-    mqtt::write_publish(out, sparkplug::command_topic(node),
-                        sparkplug::rebirth_request(batch.arrival() / millisecond));
-  }
+  write_rebirth_requests(reader_.sparkplug_.tend({table, batch, steady_now_}), batch.arrival(), out);
 }
 
 void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
@@ -364,6 +385,10 @@ void BrokerReader::Burst::on_new_session() {
   const std::size_t first_end = batch.hold_ends.size();
   reader_.wills_.end_all_holds(batch);
   doubt_ends_from(first_end);
+}
+
+void BrokerReader::Burst::on_bookmark(std::size_t index) {
+  reader_.sparkplug_.host.inherit(std::exchange(reader_.former_births_, {}).at(index));
 }
 
 void BrokerReader::Burst::on_old_state(std::string_view topic, std::string_view payload, Micros absence) {

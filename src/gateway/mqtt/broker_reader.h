@@ -76,6 +76,7 @@ class BrokerReader {
     void on_possible_loss() override;
     void on_mark() override;
     void on_new_session() override;
+    void on_bookmark(std::size_t index) override;
     void on_old_state(std::string_view topic, std::string_view payload, Micros absence) override;
 
     std::uint64_t faults() const;
@@ -126,6 +127,9 @@ class BrokerReader {
   void follow_seats(const Admission& admission);
   // As Subscriber::acknowledge().
   void acknowledge(Micros now, Bytes& out) { subscriber_.acknowledge(now, out); }
+  // For a gateway that leaves no host behind, just before disconnect(). The births then wait at the head of
+  // the queue for whoever reads it next.
+  void ask_for_births(Micros unix_time, Bytes& out) const;
   // As Subscriber::disconnect().
   void disconnect(Bytes& out) { subscriber_.disconnect(out); }
   // The broker has hung up after that, and all that it sent has been received.
@@ -159,6 +163,7 @@ class BrokerReader {
   // Behind which the queue has nothing from before the edit that the present table has brought.
   enum class EditMark : std::uint8_t { owed, set, passed };
 
+  void consider(std::span<const SparkplugSession> former_sessions);
   bool needs_mark(const Admission& admission);
 
   MqttSettings settings_;
@@ -166,6 +171,7 @@ class BrokerReader {
   std::string note_key_;
   mqtt::Subscriber subscriber_;
   SparkplugReader sparkplug_;
+  std::vector<std::vector<Bytes>> former_births_;  // For each of the subscriber's former bookmarks.
   Wills wills_;
   Wills orphans_;  // Held sensors whose queue this gateway does not read.
   Strays strays_;

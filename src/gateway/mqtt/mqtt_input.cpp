@@ -208,6 +208,8 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
 // will not do that with those at QoS 0, so they are taken until then.
 void MqttInput::disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint8_t> buffer,
                            std::size_t filled) {
+  if (is_leaving_ && context_.intake.with_host([](const Host& host) { return !host.role().another_stays; }))
+    reader_.ask_for_births(unix_now(), unsent.tail());
   reader_.disconnect(unsent.tail());
   bool takes_all = true;
   for (const Micros deadline = steady_now() + disconnect_timeout; steady_now() < deadline;) {

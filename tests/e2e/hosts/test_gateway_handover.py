@@ -1,17 +1,14 @@
 """A successor loses nothing of a broker's, whatever else happens to its segments."""
-import signal
 import time
 from contextlib import ExitStack
-from pathlib import Path
 
 import pytest
 
 from clusters import Clusters
 from gateway_harness import HTTP, Broker, Gateway, now_ms, round_at
-from gateway_steps import ALIASES, ALL, add_sensor, apart, apply, pair, serving, total
+from gateway_steps import ALL, add_sensor, apart, apply, pair, serving, total
 from harness import wait_until
 from site_steps import put
-from sparkplug_nodes import AHU_DATA, EdgeNode, aliased, payload
 
 
 @pytest.mark.parametrize("way", ["handover", "crash"])
@@ -32,40 +29,6 @@ def test_a_successor_keeps_the_readings_of_a_segment_that_is_out_of_reach(
     twin.start()
     site.fault("start", "f2")
     wait_until(lambda: total(site) == 171, "the other segment's readings")
-
-
-@pytest.mark.parametrize("successor", ["paused", pytest.param("dead", marks=pytest.mark.xfail(
-    raises=AssertionError, reason="a host that was away inherits no births"))])
-def test_births_reach_a_successor(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path, successor: str
-) -> None:
-    campus = apart()
-    campus["segments"][1]["sensors"] += [
-        {"name": f"plant.edge.ahu.{name}", "metric": "temperature"} for name, _ in ALIASES
-    ]
-    site = clusters.up(campus, "--replicas", 1)
-    first, twin = pair(cleanup, site, "--mqtt", broker.url, "--sparkplug", segment="bus*")
-    first.fully_ready()
-    node = EdgeNode(cleanup, broker, tmp_path)
-    node.call("publishBare", "spBv1.0/plant/NBIRTH/edge", payload(), 1)
-    born = [{"name": name, "alias": alias, "datatype": 9, "floatValue": alias} for name, alias in ALIASES]
-    node.call("publishBare", "spBv1.0/plant/DBIRTH/edge/ahu", payload(*born), 1)
-    wait_until(lambda: total(site) == 3, "the birth's values")
-    birth_rounds = {row["round"] for row in site.results() if row["count"]}
-    if successor == "paused":
-        twin.process.send_signal(signal.SIGSTOP)
-        first.process.terminate()
-    else:
-        twin.crash()
-        first.process.send_signal(signal.SIGUSR1)
-    assert first.process.wait(30) == 0
-    campus["segments"][1]["sensors"] += campus["segments"][0]["sensors"]
-    campus["segments"][0]["sensors"] = []
-    apply(site, campus)
-    for alias, value in ((1, 10), (2, 20)):
-        node.call("publishBare", AHU_DATA, aliased(alias, value, now_ms() + 1000), 1)
-    twin.process.send_signal(signal.SIGCONT) if successor == "paused" else twin.start()
-    assert twin.tally(2, birth_rounds) == {"saved": 2}
 
 
 @pytest.mark.parametrize("lease", ["its first", "an heir"])

@@ -73,6 +73,10 @@ class Receipts {
   // The broker has said that it is one. It counts up as it queues, and keeps a message's id.
   void note_mosquitto();
   bool is_mosquitto() const { return is_mosquitto_; }
+  // Of the last delivery, unless that was of a backlog, whose ids may have wrapped around.
+  std::optional<PacketId> last_live_id() const {
+    return log_.empty() || log_.back().was_backlog ? std::nullopt : std::optional(log_.back().packet_id);
+  }
   // The broker holds nothing back. What was overtaken and has not come was dropped, and no old queue follows.
   void end_backlog();
   Mishaps take_mishaps() { return std::exchange(mishaps_, {}); }

@@ -390,6 +390,7 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
         "another client has subscribed in our session, and may be this gateway's successor");
   if (link_.is_leaving && publish_.packet_id != 0) return;
   if (!publish_.subscription_ids.empty()) link_.wary_until = 0;
+  follow_bookmarks(listener);
   ++link_.delivery_count;
   link_.answers.push_back({publish_.packet_id});
   const Digest topic = digest_of(publish_.topic);
@@ -424,6 +425,27 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
                          publish_.packet_id == 0, *doubt, may_equal_last, publish_.retain,
                          subscriptions_.is_of_connection(publish_)});
   }
+}
+
+std::optional<Bookmark> Subscriber::bookmark_in(std::span<const Bytes> notes) {
+  Subscriber former({.filters = {"#"}}, 0);
+  former.restore(notes, {});
+  const std::optional<PacketId> last_id = former.receipts_.last_live_id();
+  if (!last_id || !former.receipts_.is_mosquitto() || !former.is_told_of_starts_) return std::nullopt;
+  return Bookmark{*last_id, former.subscriptions_.first_id(), former.subscriptions_.next_id()};
+}
+
+void Subscriber::follow_bookmarks(Listener& listener) {
+  const std::vector<Bookmark> bookmarks = std::exchange(former_bookmarks_, {});
+  const auto followed =
+      std::ranges::find_if(bookmarks, [&](const Bookmark& each) { return each.is_followed_by(publish_); });
+  if (followed != bookmarks.end()) {
+    link_.due_id = publish_.packet_id;
+    listener.on_bookmark(followed - bookmarks.begin());
+  }
+  if (link_.due_id == 0 || publish_.packet_id == 0 || receipts_.is_mosquitto()) return;
+  if (std::exchange(link_.due_id, Bookmark::id_after(publish_.packet_id)) != publish_.packet_id)
+    listener.on_possible_loss();
 }
 
 std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content, Micros now,

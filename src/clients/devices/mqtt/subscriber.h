@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "clients/devices/mqtt/bookmark.h"
 #include "clients/devices/mqtt/drained_ids.h"
 #include "clients/devices/mqtt/last_messages.h"
 #include "clients/devices/mqtt/marker.h"
@@ -97,6 +98,8 @@ class Subscriber {
     virtual void on_mark() {}
     // The first session of these notes begins, so the broker has kept nothing for it.
     virtual void on_new_session() {}
+    // The messages from here on are all that followed this one of the former bookmarks, until a loss is told.
+    virtual void on_bookmark(std::size_t /*index*/) {}
   };
 
   struct Note {
@@ -112,6 +115,11 @@ class Subscriber {
   void set_client_id(std::string id) { login_.client_id = std::move(id); }
   // Another session has brought the same messages, so none that waits in one of unknown receipts is new.
   void note_other_session() { had_other_session_ = true; }
+  // Those of other notes, for a subscriber that has none. The session may be still where one of them is.
+  void set_former_bookmarks(std::vector<Bookmark> bookmarks) { former_bookmarks_ = std::move(bookmarks); }
+  // Nothing unless the broker's numbers can prove it, and the broker tells of its starts. Throws
+  // MalformedInput.
+  static std::optional<Bookmark> bookmark_in(std::span<const Bytes> notes);
   // After restore(). One address may lead each host to a broker of its own, and those may be bridged.
   void set_host(std::string host) { drained_.set_host(std::move(host)); }
   void set_round(Micros period) { retained_.set_round(period); }
@@ -248,6 +256,7 @@ class Subscriber {
     std::uint64_t count_at_qos_1 = 0;  // Of deliveries. Only those can wait at the broker for our PUBACKs.
     std::uint64_t most_in_flight = 1;  // Of those, when the broker answered a ping. It has room for 1.
     std::optional<Mark> mark;
+    PacketId due_id = 0;  // Past a former bookmark, until the receipts know that the broker skips none.
   };
 
   void watch_for_stall(Micros now);
@@ -259,6 +268,7 @@ class Subscriber {
   void note_backlog_read();
   bool may_hold_back() const { return link_.had_backlog_at_qos_0 && link_.backlog_count >= receive_maximum; }
   void on_publish(bool is_too_large, Micros now, Listener& listener);
+  void follow_bookmarks(Listener& listener);
   // Nothing if it is provably a copy, and otherwise any doubt.
   std::optional<Doubt> judge(Digest topic, Digest content, Micros now, Listener& listener);
   Doubt doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const;
@@ -291,6 +301,7 @@ class Subscriber {
   RetainedValues retained_;
   LastMessages last_messages_;
   std::unordered_set<Digest> format_1_receipts_;
+  std::vector<Bookmark> former_bookmarks_;  // Until the first delivery.
   bool had_session_ = false;
   bool is_told_of_starts_ = false;
   bool is_assumed_told_ = false;         // For the absence of an upgrade, since earlier notes do not say.

@@ -38,6 +38,7 @@ class Subscriptions {
   std::deque<Request> begin_connection(const Connack& connack, bool has_old_options);
   // Likewise, to give the filters new ids. Messages then show in which stretch of time they were queued.
   std::deque<Request> renew();
+  SubscriptionId first_id() const { return first_id_; }
   // All ids that were given so far are below this.
   SubscriptionId next_id() const { return next_id_; }
   const std::vector<std::string>& filters() const { return current_; }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <utility>
 
 namespace grove::sparkplug {
@@ -471,6 +472,11 @@ void Host::ask_all(Listener& listener) {
     if (listener.has_sensors_under(name) && nodes_.try_emplace(name).second) moved_.insert(name);
   }
   for (NodeEntry& node : nodes_) want_birth(node);
+}
+
+std::vector<std::string> Host::nodes() const {
+  const auto names = std::views::keys(nodes_);
+  return {names.begin(), names.end()};
 }
 
 std::vector<std::string> Host::tend(Now now, Listener& listener) {

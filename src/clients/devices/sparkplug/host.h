@@ -83,6 +83,9 @@ class Host {
   void set_peers(Peers peers) { peers_ = std::move(peers); }
   // Throws MalformedInput.
   void restore(std::span<const Bytes> notes);
+  // Takes another host's notes for its own, before a connection's first message. That must be known to follow
+  // the last at QoS 1 which they describe, at a broker that tells of losses. Throws MalformedInput.
+  void inherit(std::span<const Bytes> notes);
   // Throws MalformedInput if none of the message can be read.
   void receive(const Message& message, Now now, Listener& listener);
   // For the messages that the broker resends after another client had them. From a node's birth on, they can
@@ -105,6 +108,8 @@ class Host {
   Micros suspended_since(Micros steady_now) const;
   // Sensors have come from another gateway, and any node that has been heard may have them.
   void ask_all(Listener& listener);
+  // All that it has heard, of those with sensors.
+  std::vector<std::string> nodes() const;
   // Returns the nodes to ask for a rebirth.
   std::vector<std::string> tend(Now now, Listener& listener);
   bool needs_tending() const { return !unsettled_.empty() || peers_.is_asked(); }

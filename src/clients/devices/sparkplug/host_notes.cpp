@@ -123,4 +123,12 @@ void Host::restore(std::span<const Bytes> notes) {
   }
 }
 
+void Host::inherit(std::span<const Bytes> notes) {
+  restore(notes);
+  // Messages at QoS 0 have no numbers, so a third host may have had some since.
+  for (auto& [name, node] : nodes_) node.was_left_cleanly = false;
+  connect(connected_at_, true);
+  log_everything();
+}
+
 }  // namespace grove::sparkplug
