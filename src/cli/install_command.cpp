@@ -41,7 +41,11 @@ void install_everywhere(const Deployment& deployment, std::size_t machines_at_on
   const Descriptor lock = admin::lock_directory(deployment);
   const admin::RolloutProgress done = roll_out_aloud(deployment, machines_at_once);
   const std::span failed(done.failed_hosts);
-  if (failed.empty()) fmt::print("Every machine has its bundle.\n");
+  if (failed.empty()) {
+    fmt::print("Every machine has its bundle.\n");
+    std::fflush(stdout);
+    admin::await_new_replicas(deployment);
+  }
   if (const std::string line = admin::review_founding(deployment, admin::MayFound::if_first); !line.empty())
     fmt::print(stderr, "{}\n", line);
   if (failed.empty()) return;

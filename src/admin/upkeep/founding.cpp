@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 using Reports = std::vector<ReplicaReport>;
 
+constexpr std::chrono::seconds start_patience{20};
 constexpr std::chrono::seconds election_patience{3};
 constexpr std::chrono::milliseconds poll_interval{50};
 constexpr const char* done = "Founded the collector's log.";
@@ -31,6 +32,12 @@ bool is_silent(const ReplicaReport& report) { return report.status.is_null(); }
 
 bool has_log(const ReplicaReport& report) {
   return !is_silent(report) && report.status.at("replica").at("term") != 0;
+}
+
+bool all_answer(const Deployment& deployment) try {
+  return std::ranges::none_of(ask_each_replica(api_addresses(deployment), false), is_silent);
+} catch (const ApiUnavailable&) {
+  return false;
 }
 
 std::string awaits_replicas(const Deployment& deployment) {
@@ -90,6 +97,15 @@ std::string found_log(const Deployment& deployment) {
   take_right_to_found(deployment);
   found(deployment);
   return done;
+}
+
+void await_new_replicas(const Deployment& deployment) try {
+  if (!may_lack_log(deployment) || !storage::has_founder_mark(deployment.founder_folder())) return;
+  const auto deadline = std::chrono::steady_clock::now() + start_patience;
+  while (!all_answer(deployment) && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(poll_interval);
+} catch (const std::runtime_error&) {
+  return;  // The review that follows tells the operator.
 }
 
 std::string review_founding(const Deployment& deployment, MayFound may_found) try {

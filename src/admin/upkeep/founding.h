@@ -13,6 +13,10 @@ std::string found_log(const Deployment& deployment);
 
 enum class MayFound : bool { no, if_first };
 
+// Replicas that have just been started for the first time need a moment to answer, which may be seconds on a
+// slow disk. Returns at once unless the directory may found their log.
+void await_new_replicas(const Deployment& deployment);
+
 // Returns a line for the operator if the replicas may lack a log. They are the first if all are empty, and
 // the directory has its founder's mark.
 std::string review_founding(const Deployment& deployment, MayFound may_found);

@@ -263,3 +263,15 @@ def test_an_install_founds_the_log_of_a_directory_without_copies(
     start_new_machines(site, machines)
     assert_founds_nothing(site)
     assert ("Founded" if shows_listings(tmp_path) else "grove found") in site.run("install").stderr
+
+
+def test_an_install_waits_for_replicas_that_are_slow_to_start(
+        clusters: Clusters, machines: Machines, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    fake_ssh(tmp_path, monkeypatch)
+    site = init(clusters)
+    with subprocess.Popen([GROVE, "install", "--dir", site.dir], stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE, text=True) as install:
+        assert install.stdout and "Every machine has its bundle.\n" in install.stdout
+        start_new_machines(site, machines)
+        said = install.communicate()[1]
+    assert ("Founded" if shows_listings(tmp_path) else "The replicas are empty") in said
