@@ -105,7 +105,7 @@ None shows a broken promise. Tests marked * were written or tightened for this.
 | `gateway_outage_outgrows_spool_limit` | Its last line asks for the size of `spool/spool`. | Without that, 15.8 million readings take 269 MB. Its 100 s no longer reach the limit. Run until the 503, limits of 32, 128 and 512 MiB peak at 223, 415 and 1,256 MB. | `test_readings_in_few_of_many_rounds_fill_the_spool_before_the_memory`*, with the script's factor of four at 128 MiB |
 | `repeated_restore_overwrites_old_data` | It expects `archive.sqlite`. | With `blocks/manifest` in its place, no file is destroyed or lacking. | `test_each_restore_puts_aside_what_it_replaces`* |
 | `replaced_machines_found_new_history` | It allows 30 s for final rounds, which is the roll call's length. | Given longer, rounds are final after 33 s, and after 31 s in its control. All 366 readings count. | `test_machines_that_are_all_replaced_from_the_oldest_copy_wait_for_the_restore`, `test_a_spool_waits_for_the_restore_on_replaced_machines` |
-| `unfinished_backup_restores_silently` | No file reaches its limit of 32 KiB. | At 2 KiB the backup fails, the restore refuses, and all 200,004 readings stay. | `test_a_backup_that_runs_out_of_room_at_any_sync_is_whole_or_not_restored`* |
+| `unfinished_backup_restores_silently` | No file reaches its limit of 32 KiB. | At 2 KiB the backup fails, the restore refuses, and all 200,004 readings stay. | `test_a_backup_that_runs_out_of_room_at_any_step_is_whole_or_not_restored`* |
 | `upgrade_forgets_sparkplug_births` | It needs a build of 0.3.0. | Unchanged, with one: none of 140 readings is lost. | `test_a_birth_is_kept_and_each_waiting_message_gets_a_verdict`* |
 | `upgrade_drops_waiting_sparkplug_data` | Likewise. | Likewise: each of the 20 messages is refused with a cause. | The same* |
 

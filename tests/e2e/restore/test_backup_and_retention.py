@@ -260,12 +260,14 @@ def test_a_backup_that_is_killed_at_any_rename_is_the_old_one_or_the_new(cluster
     assert counts == sorted(counts) and set(counts) == {6000, 12_000}
 
 
-def test_a_backup_that_runs_out_of_room_at_any_sync_is_whole_or_not_restored(clusters: Clusters,
-                                                                             tmp_path: Path) -> None:
+@pytest.mark.parametrize("calls", ["fsync,fdatasync", "pwrite64"])
+def test_a_backup_that_runs_out_of_room_at_any_step_is_whole_or_not_restored(
+    clusters: Clusters, tmp_path: Path, calls: str
+) -> None:
     cluster = stopped_with_a_cut_log(clusters, 1)
     for nth in range(1, 200):
         backup = tmp_path / f"backup-{nth}"
-        full = ["strace", "-o", "/dev/null", "-e", f"inject=fsync,fdatasync:error=ENOSPC:when={nth}+"]
+        full = ["strace", "-o", "/dev/null", "-e", f"inject={calls}:error=ENOSPC:when={nth}+"]
         if grove("backup", backup, "--dir", cluster.dir, prefix=full, check=False).returncode == 0:
             break
     assert nth > len(block_files(backup)) > 0
