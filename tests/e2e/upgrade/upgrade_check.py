@@ -116,6 +116,14 @@ class ByHand:
             process.terminate()
             assert process.wait(30) == 0
 
+    def crash(self, *hosts: str) -> None:
+        processes = [process for host in hosts for process in self.running[host]]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
+        self.running |= {host: [] for host in hosts}
+
     def interrupt_conversion(self, host: str) -> None:
         """At another step on each machine."""
         self.interrupted.add(host)
@@ -282,16 +290,20 @@ def has_hosts(old: Path) -> bool:
     return any(old.rglob("grove-upgrade"))
 
 
-@pytest.mark.parametrize("way", ["systemd", "by_hand"])
-def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, package: Path, broker: Broker,
-                                   tmp_path: Path, old: Path, way: str) -> None:
-    ports = [free_port(), free_port()]
-    campus = mixed_campus(ports, broker)
+def prepare_with_single_hosts(clusters: Clusters, campus: Json, old: Path) -> Cluster:
     if has_hosts(old):  # A reserve of 0.8.0 would compete for the port on loopback.
         for gateway in campus["gateways"]:
             gateway["hosts"] = [gateway.pop("host")]
     site = clusters.prepare(campus)
     subprocess.run([old / "bin/grove", "init", site.campus_file, "--dir", site.dir], check=True)
+    return site
+
+
+@pytest.mark.parametrize("way", ["systemd", "by_hand"])
+def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, package: Path, broker: Broker,
+                                   tmp_path: Path, old: Path, way: str) -> None:
+    ports = [free_port(), free_port()]
+    site = prepare_with_single_hosts(clusters, mixed_campus(ports, broker), old)
     hosts: Union[WithSystemd, ByHand] = (
         WithSystemd(cleanup, site, package) if way == "systemd" else ByHand(cleanup, site, old / "bin"))
 
@@ -325,6 +337,44 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
     for host in REPLICAS:
         hosts.restart(host)
     wait_until(lambda: is_ready(site) and load.has_the_old_results(), "the results of the old backup")
+
+
+def test_an_upgrade_by_hand_after_a_crash_and_with_a_site_away_loses_nothing(
+    clusters: Clusters, cleanup: ExitStack, broker: Broker, old: Path
+) -> None:
+    ports, away = [free_port(), free_port()], [RELAYS[1], GATEWAY_HOST]
+    campus = mixed_campus(ports, broker)
+    for segment, relays in zip(campus["segments"], [["f1", "f3"], ["f2"], ["f3", "f1"]]):
+        segment["relays"] = relays
+    site = prepare_with_single_hosts(clusters, campus, old)
+    hosts = ByHand(cleanup, site, old / "bin")
+    wait_until(lambda: is_ready(site), "the old release")
+    load = Load(cleanup, site, old, broker, [[f"127.0.0.1:{port}"] for port in ports])
+
+    hosts.crash(RELAYS[1])
+    wait_until(lambda: spooled(f"127.0.0.1:{ports[1]}") > 500, "a backlog at the site")
+    load.stop_sender()
+    others = [host for host in RELAYS + REPLICAS if host not in away]
+    hosts.crash(*others)
+    hosts.install_programs()
+    for host in others:
+        hosts.restart(host)
+    wait_until(lambda: failed_relays(site) == 1, "the new release")
+    load.start_sender()
+    waiting_at = final_below(site)
+    time.sleep(25)  # Longer than the lateness, so that both spools have sealed rounds.
+    assert final_below(site) == waiting_at
+
+    hosts.crash(GATEWAY_HOST)
+    for host in away:
+        hosts.restart(host)
+    wait_until(lambda: is_ready(site), "the site")
+    hosts.crash(*hosts.commands)  # Before the new release has stopped in order even once.
+    for host in hosts.commands:
+        hosts.restart(host)
+    wait_until(lambda: is_ready(site), "the restart")
+    time.sleep(5)
+    print(f"\n{load.end_and_check()} readings count once")
 
 
 @pytest.mark.parametrize("first", [0, 1])
