@@ -150,15 +150,15 @@ void list_copies_left(Health& health) {
   std::vector<SegmentId> waiting = health.leader.findings.segments_with_survivor;
   std::erase_if(waiting, [&](SegmentId segment) { return segment >= segments.size(); });
   for (const AwaitedSpare& spare : health.leader.findings.awaited_spares) {
-    if (spare.segment >= segments.size()) continue;
-    std::erase(waiting, spare.segment);
+    if (spare.segments.empty() || spare.segments.front() >= segments.size()) continue;
+    for (const SegmentId segment : spare.segments) std::erase(waiting, segment);
     health.problems.push_back(
         fmt::format("The gateway of {0} has restarted, and takes no readings until its spare at {1} answers, "
                     "whose copy may "
                     "be newer. Bring that back with its spool. If it is lost for good, `grove retire "
                     "--segment {0}` goes on "
                     "without it. That loses nothing, unless a spool was put back from an older disk.",
-                    segments[spare.segment].name, spare.place));
+                    segments[spare.segments.front()].name, spare.place));
   }
   if (waiting.empty()) return;
   health.problems.push_back(fmt::format(

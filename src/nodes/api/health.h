@@ -65,8 +65,13 @@ struct Health : LoopState {
   bool is_cut_off(SegmentId segment) const {
     return segment < plan.home.size() && plan.home[segment] == no_node;
   }
+  // Its gateway waits for another host, and a retirement would go on from the copy that is in reach.
   bool has_copy_left(SegmentId segment) const {
-    return std::ranges::binary_search(leader.findings.segments_with_survivor, segment);
+    const auto is_awaited = [&](const AwaitedSpare& spare) {
+      return std::ranges::count(spare.segments, segment) > 0;
+    };
+    return std::ranges::binary_search(leader.findings.segments_with_survivor, segment) ||
+           std::ranges::any_of(leader.findings.awaited_spares, is_awaited);
   }
   // Their numbers and segments, in order.
   std::vector<std::pair<std::uint64_t, SegmentId>> binding_leases() const;

@@ -1,5 +1,7 @@
 #include "nodes/api/status_json.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -112,13 +114,18 @@ Json campus_json(const Timeline& timeline) {
 Json absences_json(const Health& health) {
   Json list = Json::array();
   for (const Absence& absence : health.sensors.absences) {
-    list.push_back({{"segment", health.view.campus().segments[absence.segment].name},
+    const std::string& name = health.view.campus().segments[absence.segment].name;
+    const std::string cost =
+        absence.bound && health.has_copy_left(absence.segment)
+            ? fmt::format("Retiring {} goes on with the copy that is left, and gives up only the other.",
+                          name)
+            : cost_of_retiring(*health.view.timeline, absence.segment, absence.bound, absence.closed_below);
+    list.push_back({{"segment", name},
                     {"gateway", absence.bound},
                     {"sensors", absence.sensors},
                     {"since", time_text(absence.since)},
                     {"first_open_round", absence.closed_below},
-                    {"retiring", cost_of_retiring(*health.view.timeline, absence.segment, absence.bound,
-                                                  absence.closed_below)}});
+                    {"retiring", cost}});
   }
   return list;
 }

@@ -56,13 +56,15 @@ std::vector<AwaitedSpare> LeftCopies::awaited_spares(const Ledger& ledger, Micro
     const std::vector<journal::HostName> members = entry->second.keeper.roster().names();
     if (members.empty() || !std::ranges::all_of(members, has_waited) || ledger.seats().is_retired(journal))
       continue;
-    const auto segments = ledger.seats().segments_of(journal);
-    const auto served = std::ranges::max_element(segments, {}, [&](SegmentId segment) {
-      return ledger.seats().accounts().at({segment, journal}).wanted.size();
+    const auto own = ledger.seats().segments_of(journal);
+    std::vector<SegmentId> segments(own.begin(), own.end());
+    std::ranges::sort(segments, {}, [&](SegmentId segment) {
+      return std::pair(-std::int64_t{ledger.seats().accounts().at({segment, journal}).wanted.size()},
+                       segment);
     });
     for (const journal::HostEntry& host : entry->second.hosts) {
-      if (lately(host.name) == nullptr && served != segments.end())
-        spares.push_back({*served, host.machine.empty() ? host.address : host.machine});
+      if (lately(host.name) == nullptr && !segments.empty())
+        spares.push_back({segments, host.machine.empty() ? host.address : host.machine});
     }
   }
   return spares;

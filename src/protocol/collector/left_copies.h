@@ -6,10 +6,10 @@ namespace grove {
 
 // A host that is no member, and for whose word all members wait, since their disks may be old.
 struct AwaitedSpare {
-  SegmentId segment = 0;  // One of its gateway's.
-  std::string place;      // Its machine, or else its address.
+  std::vector<SegmentId> segments;  // Its gateway's, with the largest first.
+  std::string place;                // Its machine, or else its address.
 
-  GROVE_FIELDS(segment, place)
+  GROVE_FIELDS(segments, place)
 };
 
 // The copies that hosts have lately reported, so that a retirement gives up no more than is lost.

@@ -23,6 +23,10 @@ def test_an_only_member_that_reboots_waits_for_its_spare(cleanup: ExitStack, clu
     (site.dir.with_name("first") / "served").unlink()
     first.start()
     await_word_of(second, site)
+    wait_until(lambda: "Rounds wait for" in site.run("status", check=False).stdout, "the rounds to wait")
+    advice = site.run("status", "--json", check=False).stdout
+    assert "loses nothing" in advice and "One of its two machines is in reach" in advice
+    assert "gives up every reading" not in advice
     assert first.write(f"n1 value=1 {now_ms()}") == 503
     assert "copy that is left" in site.run("retire", "--segment", "s").stdout
     put(first, n1=1)
