@@ -534,6 +534,7 @@ def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: E
         if trouble in ("restore before", "restore of an earlier lease") and not has_hosts(old):
             subprocess.run([hosts.programs / "grove", "upgrade", "--accept-loss",
                             "--dir", hosts.folder / host], check=True)
+            hosts.interrupted.add(host)  # No conversion is left to interrupt.
     for host in REPLICAS:
         hosts.restart(host)
     send_for(20)
