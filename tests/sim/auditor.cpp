@@ -61,7 +61,7 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
     note_majority(term.began);
   }
   history_[applied.index] = record;
-  clock_round_ = ledger.clock().round_at(entry.unix_time);
+  last_clock_round_ = std::exchange(clock_round_, ledger.clock().round_at(entry.unix_time));
 
   const Micros proposed_at = entry.unix_time - term.clock_offset;
   const bool went_by_clock = roll_.goes_by_clock();
@@ -207,9 +207,10 @@ void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
       }
       continue;
     }
-    // Where the campus goes by the clock, a sensor that was ahead of it starts at the present again.
-    const Round kept =
-        roll_.goes_by_clock() ? std::max(complete, std::min(unbroken_end_, clock_round_)) : unbroken_end_;
+    // Where the campus goes by the clock, a sensor that was ahead of it starts at the present again. Rows
+    // become complete only at the end of an entry, so this entry's time has made none so.
+    const Round timely = std::min({unbroken_end_, last_clock_round_, clock_round_});
+    const Round kept = roll_.goes_by_clock() ? std::max(complete, timely) : unbroken_end_;
     demand(start >= kept, "a sensor gets rounds again that may be complete", start, id);
   }
 }

@@ -111,7 +111,8 @@ class Auditor {
   Round unbroken_end_ = 0;  // Of the rounds from 0 that each hold something or are final.
   Round credible_ = 0;      // No less than how far rounds have come by steps of a grace, or by a majority.
   Round clock_round_ = 0;
-  Round closed_by_any_ = 0;  // Before this, some sensor had closed each round at some edit or claim.
+  Round last_clock_round_ = 0;  // Of the entry before.
+  Round closed_by_any_ = 0;     // Before this, some sensor had closed each round at some edit or claim.
   Round last_edit_ = 0;
   Round complete_in_any_ = 0;          // Before this, readers may have been told that a row is complete.
   std::vector<Round> complete_below_;  // By series. Empty after a restore, which breaks that promise.
