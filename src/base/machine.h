@@ -22,12 +22,18 @@ struct Peer {
   auto operator<=>(const Peer&) const = default;
 };
 
+struct PacketCounts {
+  std::int64_t sent = 0;
+  std::int64_t lost = 0;  // Those that were sent again, less those that the peer then had twice.
+};
+
 // What the kernel knows of a connection. It tells a slow or lossy network from a peer that is busy or gone.
 struct Transit {
   std::size_t undelivered_bytes = 0;  // Sent by us, and not yet at the peer's machine.
   bool peer_has_room = true;          // If not, they wait for the peer's program and not for the network.
   bool is_mending = false;            // A packet was lost, either way, but later ones have arrived.
   Micros round_trip = 0;              // The shortest of the last minutes, so no queue is part of it.
+  PacketCounts packets;               // Since it began.
 };
 
 // Ordered, authenticated byte streams. No call re-enters the Machine.

@@ -62,6 +62,40 @@ TEST_F(UseMeterTest, ALeapAndAFullLinkAreToldAtOnceAfterARestlessTime) {
   }
 }
 
+// The highest verdict in that time.
+int verdict_after(LossGauge& gauge, PacketCounts per_sample, Micros time, Micros& now) {
+  int highest = 0;
+  for (const Micros end = now + time; now < end; now += UseMeter::shortest_sample) {
+    gauge.add(per_sample, now);
+    highest = std::max<int>(highest, gauge.percent(now));
+  }
+  return highest;
+}
+
+TEST(LossGauge, NamesHeavyLossOnABusyLinkAndOnAnIdleOneUntilItEnds) {
+  for (const PacketCounts counts : {PacketCounts{1000, 250}, PacketCounts{4, 1}}) {
+    LossGauge gauge;
+    Micros now = 0;
+    EXPECT_EQ(verdict_after(gauge, counts, 33 * second, now), 25);
+    verdict_after(gauge, {counts.sent, 0}, 30 * second, now);
+    EXPECT_EQ(gauge.percent(now), 0);
+  }
+}
+
+TEST(LossGauge, PassesOverLightLossAndBlipsAndNeedlessResends) {
+  LossGauge gauge;
+  Micros now = 0;
+  EXPECT_EQ(verdict_after(gauge, {100, 3}, 600 * second, now), 0);
+  for (int turn = 0; turn < 10; ++turn) {
+    EXPECT_EQ(verdict_after(gauge, {1, 0}, 60 * second, now), 0);
+    EXPECT_EQ(verdict_after(gauge, {6, 5}, UseMeter::shortest_sample, now), 0);
+  }
+  for (int turn = 0; turn < 50; ++turn) {
+    EXPECT_EQ(verdict_after(gauge, {4, 2}, UseMeter::shortest_sample, now), 0);
+    EXPECT_EQ(verdict_after(gauge, {4, -2}, UseMeter::shortest_sample, now), 0);
+  }
+}
+
 TEST_F(UseMeterTest, RepeatsAReportThatMayBeLost) {
   send_for(60 * second, 1000);
   meter.repeat();

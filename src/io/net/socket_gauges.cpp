@@ -51,10 +51,12 @@ Transit transit_of(const Descriptor& socket) {
   size = sizeof memory;
   getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
   // A machine reads all that it can before it asks, so what the kernel still holds lies behind a gap.
-  return {static_cast<std::size_t>(undelivered), tcp.tcpi_snd_wnd >= least_open_window_bytes,
+  return {static_cast<std::size_t>(undelivered),
+          tcp.tcpi_snd_wnd >= least_open_window_bytes,
           tcp.tcpi_sacked > 0 || memory[SK_MEMINFO_RMEM_ALLOC] > 0,
           // Before the first sample, the one is the largest number and the other 0.
-          std::min(tcp.tcpi_min_rtt, tcp.tcpi_rtt)};
+          std::min(tcp.tcpi_min_rtt, tcp.tcpi_rtt),
+          {tcp.tcpi_data_segs_out, std::int64_t{tcp.tcpi_total_retrans} - tcp.tcpi_dsack_dups}};
 }
 
 }  // namespace grove

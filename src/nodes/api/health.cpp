@@ -288,6 +288,20 @@ void list_link_problems(Health& health) {
   report(health, slow, "link", "slower than stated");
 }
 
+void list_lossy_links(Health& health) {
+  const Campus& campus = health.view.campus();
+  const auto list = [&](const std::vector<LinkHealth>& links, std::string_view noun, const auto& name_at) {
+    std::vector<std::string> lossy;
+    for (std::size_t i = 0; i < links.size(); ++i) {
+      if (links[i].loss_percent > 0)
+        lossy.push_back(fmt::format("{} (about {}%)", name_at(i), links[i].loss_percent));
+    }
+    report(health, lossy, noun, "losing packets, so readings are slow");
+  };
+  list(health.network.links, "link", [&](std::size_t i) { return name_of(campus, campus.links[i]); });
+  list(health.network.segments, "segment", [&](std::size_t i) { return campus.segments[i].name; });
+}
+
 void list_full_links(Health& health) {
   const std::size_t problems_before = health.problems.size();
   const Campus& campus = health.view.campus();
@@ -399,6 +413,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   list_link_problems(*this);
   list_displaced_segments(*this);
   list_leader_findings(*this);
+  list_lossy_links(*this);
   list_full_links(*this);
   list_refusals(*this);
   std::ranges::move(trouble_problems(*this), std::back_inserter(problems));

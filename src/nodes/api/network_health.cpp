@@ -31,6 +31,7 @@ UseByEnds add_connections(const std::vector<UseNews>& use) {
       sum.wire_bytes_per_s += link.wire_bytes_per_s;
       sum.data_bytes_per_s += link.data_bytes_per_s;
       sum.item_millibits = std::max(sum.item_millibits, link.item_millibits);
+      sum.loss_percent = std::max(sum.loss_percent, link.loss_percent);
     }
   }
   return sent;
@@ -41,6 +42,7 @@ void measure(LinkHealth& link, const LinkUse& use) {
     return std::min(1.0, static_cast<double>(bytes_per_s) * 8 / (link.mbps * 1e6));
   };
   link.load = std::max(link.load, share(use.wire_bytes_per_s));
+  link.loss_percent = std::max<int>(link.loss_percent, use.loss_percent);
   const double data_load = share(use.data_bytes_per_s * Pacer::packet_bytes / Pacer::packet_payload_bytes);
   if (data_load <= link.data_load) return;
   link.data_load = data_load;

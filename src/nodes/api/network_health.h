@@ -18,6 +18,7 @@ struct LinkHealth {
   double load = 0;
   double data_load = 0;  // What the data alone would take in full packets.
   double item_bits = 0;  // Of a mean record or reading where most data goes, or 0 if there was none.
+  int loss_percent = 0;  // Of the packets in the worse direction. 0 unless that is harmful.
   bool limiting = false;
 
   bool is_full() const { return load >= UseMeter::full_load; }

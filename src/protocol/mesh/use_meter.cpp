@@ -59,11 +59,17 @@ void UseMeter::count_segment(SegmentId segment, double mbps, std::size_t bytes, 
   gauge.latest.add({{Pacer::with_headers(bytes), readings.bytes}, readings});
 }
 
-void UseMeter::count_link(MeshLink& link) {
+void UseMeter::count_losses(SegmentId segment, Channel& channel, Micros now) {
+  if (now - channel.packets_taken_at() >= shortest_sample)
+    segments_[segment].losses.add(channel.take_packets(now), now);
+}
+
+void UseMeter::count_link(MeshLink& link, Micros now) {
   LinkGauge& gauge = links_[link.id];
   gauge.mbps = link.neighbour.mbps;
   gauge.latest.coded = std::exchange(link.records_sent, {});
   if (!link.channel) return;
+  gauge.losses.add(link.channel->take_packets(now), now);
   if (std::exchange(gauge.connection, link.channel->connection()) != link.channel->connection()) {
     gauge.of_connection = {};
   }
@@ -72,10 +78,13 @@ void UseMeter::count_link(MeshLink& link) {
   gauge.latest.counts = {present.wire - before.wire, present.data - before.data};
 }
 
-void UseMeter::sample(Gauge& gauge, std::uint32_t id, Micros span, std::vector<LinkUse>& in_use) {
+void UseMeter::sample(Gauge& gauge, std::uint32_t id, Micros span, Micros now, std::vector<LinkUse>& in_use) {
   gauge.sampled = std::exchange(gauge.earlier, {}).use(id, span);
-  owes_report_ |= has_moved(gauge.reported, gauge.sampled, gauge.mbps);
-  if (gauge.sampled.data_bytes_per_s > 0 || has_moved({}, gauge.sampled, gauge.mbps))
+  gauge.sampled.loss_percent = gauge.losses.percent(now);
+  const bool is_lossy = gauge.sampled.loss_percent > 0;
+  owes_report_ |=
+      has_moved(gauge.reported, gauge.sampled, gauge.mbps) || is_lossy != (gauge.reported.loss_percent > 0);
+  if (is_lossy || gauge.sampled.data_bytes_per_s > 0 || has_moved({}, gauge.sampled, gauge.mbps))
     in_use.push_back(gauge.sampled);
 }
 
@@ -85,7 +94,7 @@ std::optional<UseNews> UseMeter::report(NodeId self, LinkSet& links, Micros now)
   const Micros latest_span = now - *std::exchange(sampled_at_, now);
   std::set<LinkId> present;
   for (MeshLink& link : links) {
-    count_link(link);
+    count_link(link, now);
     present.insert(link.id);
   }
   std::erase_if(links_, [&](const auto& entry) { return !present.contains(entry.first); });
@@ -105,8 +114,8 @@ std::optional<UseNews> UseMeter::report(NodeId self, LinkSet& links, Micros now)
 
   const Micros span = std::exchange(earlier_span_, 0);
   UseNews news{self};
-  for (MeshLink& link : links) sample(links_[link.id], link.neighbour.id, span, news.links);
-  for (auto& [id, gauge] : segments_) sample(gauge, id, span, news.segments);
+  for (MeshLink& link : links) sample(links_[link.id], link.neighbour.id, span, now, news.links);
+  for (auto& [id, gauge] : segments_) sample(gauge, id, span, now, news.segments);
   if (!std::exchange(owes_report_, false) && !urgent) return std::nullopt;
 
   if (now >= allowed_at_)

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/mesh/link_set.h"
+#include "protocol/mesh/loss_gauge.h"
 
 namespace grove {
 
@@ -20,6 +21,8 @@ class UseMeter {
 
   // For each read from a source.
   void count_segment(SegmentId segment, double mbps, std::size_t bytes, CodedItems readings);
+  // Likewise. It asks the kernel only now and then.
+  void count_losses(SegmentId segment, Channel& channel, Micros now);
   // All that is in use, if something has moved by a step since the last report. It needs no timer: probes
   // wake even an idle node every few seconds.
   std::optional<UseNews> report(NodeId self, LinkSet& links, Micros now);
@@ -44,15 +47,16 @@ class UseMeter {
     Sample earlier;  // Those that could not be reported yet.
     LinkUse sampled;
     LinkUse reported;
+    LossGauge losses;
   };
   struct LinkGauge : Gauge {
     ConnectionId connection = 0;
     Counts of_connection;  // When the present sample began.
   };
 
-  void count_link(MeshLink& link);
+  void count_link(MeshLink& link, Micros now);
   // Ends the gauge's sample, and adds it to `in_use` unless it is idle.
-  void sample(Gauge& gauge, std::uint32_t id, Micros span, std::vector<LinkUse>& in_use);
+  void sample(Gauge& gauge, std::uint32_t id, Micros span, Micros now, std::vector<LinkUse>& in_use);
   template <class Visit>
   void for_each_gauge(Visit visit);
 

@@ -99,6 +99,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
     });
     if (session.stream) samples_.add(session.stream->sampler().take());
     mesh_.use_meter().count_segment(session.segment, segment_of(session).mbps, bytes.size(), readings);
+    mesh_.use_meter().count_losses(session.segment, session.channel, now);
   } catch (const MalformedInput& error) {
     transport_.note_protocol_error(connection, error.what());
     close(connection);

@@ -151,4 +151,13 @@ void Channel::write(Micros now) {
   }
 }
 
+PacketCounts Channel::take_packets(Micros now) {
+  const PacketCounts all = transit().packets;
+  const PacketCounts before = std::exchange(taken_packets_, all);
+  packets_taken_at_ = now;
+  // The kernel's counts wrap around, and are gone with the socket.
+  return all.sent < before.sent ? PacketCounts()
+                                : PacketCounts{all.sent - before.sent, all.lost - before.lost};
+}
+
 }  // namespace grove

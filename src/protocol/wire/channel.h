@@ -93,6 +93,9 @@ class Channel {
   ConnectionId connection() const { return connection_; }
   Micros own_lag() const { return transport_.lag(); }
   Transit transit() const { return transport_.transit(connection_); }
+  // Those since the last call.
+  PacketCounts take_packets(Micros now);
+  Micros packets_taken_at() const { return packets_taken_at_; }
   Micros round_trip() const { return liveness_.distance(); }
   const Pacer& pacer() const { return pacer_; }
   std::uint64_t delivered_bytes() const { return delivered_bytes_; }
@@ -133,6 +136,9 @@ class Channel {
   std::uint64_t unreported_bytes_ = 0;
   bool report_wanted_ = false;
   bool is_at_stated_rate_ = true;
+
+  PacketCounts taken_packets_;
+  Micros packets_taken_at_ = 0;
 
   Micros last_report_;  // From the peer, or our last request for one.
   Micros reported_at_;

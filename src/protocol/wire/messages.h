@@ -349,7 +349,8 @@ struct LinkUse {
   std::uint64_t wire_bytes_per_s = 0;  // With all control, and the headers of TLS, TCP, IP and Ethernet.
   std::uint64_t data_bytes_per_s = 0;  // Partials or readings alone, which grow with the rate of rounds.
   std::uint64_t item_millibits = 0;    // The mean size of a record or a reading.
-  GROVE_FIELDS(id, wire_bytes_per_s, data_bytes_per_s, item_millibits)
+  std::uint8_t loss_percent = 0;       // Of the packets that the node sends. 0 unless that is harmful.
+  GROVE_FIELDS(id, wire_bytes_per_s, data_bytes_per_s, item_millibits, loss_percent)
 };
 
 // What a node has lately sent on each link and got from each segment, unless it is idle. It is only for
