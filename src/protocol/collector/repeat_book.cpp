@@ -79,6 +79,7 @@ RepeatRuns& RepeatBook::edit(OfLease& open, SeriesId series, SensorId sensor) co
 void RepeatBook::erase(std::uint64_t token) {
   shelf_of(token).edit(edition_).erase(token);
   seats_.erase(token);
+  dormant_.erase(token);
 }
 
 void RepeatBook::publish() {
@@ -95,24 +96,30 @@ void RepeatBook::apply(const Command& command, const Ledger::Outcome& outcome, c
   }
   if (!std::holds_alternative<GatewayReport>(command)) return;
   // A successor's report can end a dormant lease's seats before its repeats.
-  for (const auto& [token, seats] : seats_) {
-    const Lease* const lease = seats.empty() ? ledger.leases().find(token) : nullptr;
-    if (lease != nullptr) cut(edit(token), std::bind_front(end_of_dormant_repeats, std::cref(*lease)));
+  for (const std::uint64_t token : dormant_) {
+    if (const Lease* const lease = ledger.leases().find(token))
+      cut(edit(token), std::bind_front(end_of_dormant_repeats, std::cref(*lease)));
   }
+}
+
+// In order of token, which is the same on all replicas. Any other lease is as it was at the last review.
+std::set<std::uint64_t> RepeatBook::leases_to_review(const LeaseTable& table) {
+  std::set<std::uint64_t> tokens = dormant_;
+  const std::uint64_t reviewed = std::exchange(reviewed_changes_, table.change_count());
+  for (LeaseTable::Slot slot = 0; slot < table.slot_count(); ++slot) {
+    const Lease* const lease = table.version_of(slot) > reviewed ? table.at(slot) : nullptr;
+    const auto known = lease != nullptr ? seats_.find(lease->token) : seats_.end();
+    if (known != seats_.end() && (!lease->binds() || lease->seating->seats != known->second))
+      tokens.insert(lease->token);
+  }
+  return tokens;
 }
 
 RepeatBook::News RepeatBook::finish_entry(const Ledger& ledger) {
   may_have_new_seats_ |= std::exchange(has_dormant_, false);
   if (std::exchange(may_have_new_seats_, false)) {
-    for (auto next = seats_.begin(); next != seats_.end();) {
-      const auto& [token, seats] = *next++;
-      const Lease* const lease = ledger.leases().find(token);
-      if (seats.empty()) {
-        review_dormant(token, ledger);
-      } else if (!lease->binds() || lease->seating->seats != seats) {
-        follow(*lease, ledger);
-      }
-    }
+    for (const std::uint64_t token : leases_to_review(ledger.leases().table()))
+      dormant_.contains(token) ? review_dormant(token, ledger) : follow(*ledger.leases().find(token), ledger);
     std::erase_if(settled_early_,
                   [&](const auto& each) { return !may_change(ledger.leases().find(each.first), ledger); });
   }
@@ -226,8 +233,8 @@ void RepeatBook::follow(const Lease& lease, const Ledger& ledger) {
       return sleeps ? end_of_dormant_repeats(lease, sensor) : seats.find(sensor)->rounds.end;
     });
   }
-  if (sleeps) seats = {};
-  has_dormant_ |= sleeps;
+  dormant_.erase(lease.token);
+  if (sleeps) put_to_sleep(lease.token);
   const bool is_over = !lease.binds() && !sleeps;
   const RoundRange shown = shown_rounds(lease);
   // A seal that does not trail has let rows make rounds final.
@@ -235,6 +242,12 @@ void RepeatBook::follow(const Lease& lease, const Ledger& ledger) {
   show(open, shown.end);
   settle(open, is_over ? shown.end : shown.first);
   if (is_over || open.series.empty()) erase(lease.token);
+}
+
+void RepeatBook::put_to_sleep(std::uint64_t token) {
+  seats_[token] = {};
+  dormant_.insert(token);
+  has_dormant_ = true;
 }
 
 // Finality may have passed it since the last entry, and the ledger may have forgotten it.
@@ -360,9 +373,11 @@ void RepeatBook::load_lease(ByteReader& in, const Ledger& ledger) {
   const std::uint64_t token = in.number();
   const Lease* const lease = ledger.leases().find(token);
   require_format(lease == nullptr || lease->seating, "a checkpoint has repeats of no gateway");
-  const bool sleeps = lease == nullptr || !lease->binds();
-  seats_[token] = sleeps ? Seats() : lease->seating->seats;
-  has_dormant_ |= sleeps;
+  if (lease != nullptr && lease->binds()) {
+    seats_[token] = lease->seating->seats;
+  } else {
+    put_to_sleep(token);
+  }
   OfLease& open = edit(token);
   decode_all(in, open.shown.first, open.shown.end);
   for (std::size_t series = in.count(); series > 0; --series) {

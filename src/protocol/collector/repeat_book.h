@@ -50,6 +50,8 @@ class RepeatBook {
   void overwrite(OfLease& open, const Repeat& repeat, const Lease& lease, SeriesId series);
   void cut(OfLease& open, const std::function<Round(SensorId)>& end_of);
   void follow(const Lease& lease, const Ledger& ledger);
+  void put_to_sleep(std::uint64_t token);
+  std::set<std::uint64_t> leases_to_review(const LeaseTable& table);
   void review_dormant(std::uint64_t token, const Ledger& ledger);
   void show(OfLease& open, Round end);
   void settle(OfLease& open, Round end);
@@ -68,6 +70,8 @@ class RepeatBook {
   // None of the rest is stored.
   // Of each lease in state_, as its runs were last cut to them. Empty while it is dormant.
   std::map<std::uint64_t, Seats> seats_;
+  std::set<std::uint64_t> dormant_;
+  std::uint64_t reviewed_changes_ = 0;  // The lease table's count of them.
   bool has_dormant_ = false;
   Edition edition_ = 1;
   std::shared_ptr<const Previews> published_ = std::make_shared<Previews>();

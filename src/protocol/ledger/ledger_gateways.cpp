@@ -298,9 +298,9 @@ Standstill Ledger::standstill_of(JournalId journal) const {
 }
 
 bool Ledger::run(const Survivor& survivor, Micros /*unix_time*/) {
-  std::erase_if(survivors_, [&](const Survivor& other) {
-    return other.journal == survivor.journal && other.standstill != survivor.standstill;
-  });
+  auto other = survivors_.lower_bound({survivor.journal});
+  while (other != survivors_.end() && other->journal == survivor.journal)
+    other = other->standstill != survivor.standstill ? survivors_.erase(other) : std::next(other);
   survivors_.insert(survivor);
   return true;
 }
