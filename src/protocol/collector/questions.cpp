@@ -50,7 +50,7 @@ void Questions::on_message(LinkId link, MessageType type, ByteReader& in, Micros
     case MessageType::request:
       return on_request(decoded<Request>(in));
     case MessageType::gateway_request:
-      return on_report(decoded<GatewayRequest>(in));
+      return reports_.add(decoded<GatewayRequest>(in));
     case MessageType::inquiry:
       return inquiries_.push_back({decoded<Inquiry>(in), now});
     case MessageType::drained:
@@ -118,13 +118,6 @@ void Questions::on_request(Request request) {
   requests_.push_back(std::move(request));
 }
 
-// A gateway repeats a report until it is answered, so a queue of copies would grow the longer it is.
-void Questions::on_report(GatewayRequest request) {
-  GatewayRequest*& place = report_places_[key_of(request)];
-  if (place == nullptr) place = &reports_.emplace_back();
-  *place = std::move(request);
-}
-
 void Questions::on_survey(Survey& survey, bool restarts) {
   if (!survey.local) requests_.clear();
   for (const auto& [inquiry, since] : std::exchange(inquiries_, {})) {
@@ -180,11 +173,7 @@ void Questions::answer_supplements(Micros now) {
 }
 
 void Questions::answer_reports() {
-  for (std::size_t sensors = 0; sensors < target_entry_sensors && !reports_.empty(); reports_.pop_front()) {
-    GatewayRequest& request = reports_.front();
-    report_places_.erase(key_of(request));
-    const auto* const of_seats = std::get_if<SeatReport>(&request.report.content);
-    sensors += 1 + (of_seats != nullptr ? of_seats->wanted.size() : 0);
+  for (GatewayRequest& request : reports_.take_for_entry()) {
     answer(std::move(request.report),
            [this, ticket = request.ticket, number = request.number](GatewayAnswer given) {
              send(GatewayReply{ticket, number, std::move(given)});

@@ -6,6 +6,7 @@
 #include "protocol/collector/barrier.h"
 #include "protocol/collector/grace.h"
 #include "protocol/collector/log_feed.h"
+#include "protocol/collector/report_queue.h"
 #include "protocol/collector/signs_of_life.h"
 #include "protocol/mesh/riders.h"
 
@@ -69,12 +70,6 @@ class Questions {
     Micros since = 0;
   };
 
-  // A gateway's line, and the kind of its report.
-  using ReportKey = std::tuple<NodeId, std::uint32_t, std::uint64_t, std::size_t>;
-  static ReportKey key_of(const GatewayRequest& request) {
-    return {request.ticket.relay, request.ticket.life, request.ticket.serial, request.report.content.index()};
-  }
-
   void drop_withdrawn() {
     std::erase_if(commands_, [](const WaitingCommand& each) { return each.withdrawal.stop_requested(); });
   }
@@ -82,7 +77,6 @@ class Questions {
   std::set<std::uint64_t> ended_by(const Command& command) const;
   void end_leases(Command command, const std::set<std::uint64_t>& tokens);
   void on_request(Request request);
-  void on_report(GatewayRequest request);
   void on_supplement(LinkId link, SupplementRequest request, Micros now);
   bool has_news(const Supplement& supplement) const;
   bool has_rows_of(const SupplementRequest& rider) const;
@@ -107,8 +101,7 @@ class Questions {
   std::set<std::uint64_t> with_gaps_;  // The tokens of those requests that name a gap.
   std::deque<SupplementRequest> supplements_;
   Riders riders_;
-  std::deque<GatewayRequest> reports_;
-  std::map<ReportKey, GatewayRequest*> report_places_;
+  ReportQueue reports_;
   std::deque<WaitingInquiry> inquiries_;
   std::vector<Drained> early_drains_;
   std::vector<std::pair<Ticket, std::uint64_t>> answered_in_survey_;  // Supplements, with their tokens.
