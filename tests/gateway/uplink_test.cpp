@@ -55,6 +55,40 @@ struct UplinkTest : ::testing::Test, GatewayRig {
   const std::unique_ptr<SensorTable> table = new_table();
 };
 
+struct UnansweredQuestion : UplinkTest {
+  UnansweredQuestion() {
+    run(100 * millisecond);
+    host->membership.ask_again();
+    host->review(now());
+  }
+  // Meanwhile the relay sends only this, if anything.
+  bool needs_api_after(Micros time, const Bytes& frame = {}) {
+    for (const Micros end = elapsed + time; elapsed < end; elapsed += 10 * millisecond) {
+      if (!frame.empty()) uplink.on_bytes(first_dial, frame, elapsed);
+      uplink.exchange(now());
+      uplink.transmit(elapsed);
+    }
+    return host->membership.needs_api(elapsed);
+  }
+};
+
+TEST_F(UnansweredQuestion, TheApiIsSparedWhileTheLeaderIsOnlySlow) {
+  const Bytes sign_of_life = testing::frame(CampusReply{});
+  EXPECT_FALSE(needs_api_after(2 * second, sign_of_life));
+  EXPECT_TRUE(needs_api_after(1200 * millisecond, sign_of_life));
+}
+
+TEST_F(UnansweredQuestion, TheApiIsAskedSoonIfTheRelayHasNoWay) {
+  EXPECT_TRUE(needs_api_after(300 * millisecond, testing::frame(NoRoute{})));
+}
+
+TEST_F(UnansweredQuestion, TheApiIsAskedSoonIfTheRelayIsGone) {
+  uplink.on_closed(first_dial, elapsed);
+  EXPECT_TRUE(needs_api_after(300 * millisecond));
+}
+
+TEST_F(UnansweredQuestion, TheApiIsAskedOnceTheRelayIsSilent) { EXPECT_TRUE(needs_api_after(2 * second)); }
+
 // It keeps only the given sensors. The first has been idle since round 40, and the others have filled every
 // round.
 struct GivingUp : UplinkTest, ::testing::WithParamInterface<std::vector<SensorId>> {

@@ -128,9 +128,7 @@ void GatewayProcess::follow_campus() {
 
 void GatewayProcess::ask_api() {
   const std::optional<gateway::Membership::Question>& question = host_.membership.question();
-  if (!question || machine_.is_uplink_cut() ||
-      now().steady - host_.membership.unanswered_since() < 250 * millisecond)
-    return;
+  if (machine_.is_uplink_cut() || !host_.membership.needs_api(now().steady)) return;
   const auto on_answer = [weak = weak_from_this(), number = question->number](const GatewayAnswer& answer) {
     if (GatewayProcess* const self = weak.lock().get())
       self->later(self->scene_.random.between(1, 100) * millisecond,

@@ -9,6 +9,11 @@ namespace {
 
 constexpr Micros urgent_gap = 500 * millisecond;
 constexpr Micros freeze_time = 3 * second;
+// A relay that is in reach mostly answers within this.
+constexpr Micros relay_patience = 250 * millisecond;
+// If that relay has a way, the leader is busy or far, or is being elected. The API would then be no quicker,
+// and the handshakes of thousands of hosts would keep it from its readers.
+constexpr Micros leader_patience = 3 * second;
 
 }  // namespace
 
@@ -63,6 +68,10 @@ bool Membership::review(HostReport own, bool is_urgent, Micros now) {
   asked_at_ = now;
   unanswered_since_ = std::min(unanswered_since_, now);
   return true;
+}
+
+bool Membership::needs_api(Micros now) const {
+  return question_ && now - unanswered_since_ >= (has_way_ ? leader_patience : relay_patience);
 }
 
 void Membership::change_journal(JournalId journal, Micros now) {

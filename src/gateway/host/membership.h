@@ -81,6 +81,10 @@ class Membership {
   // Nothing once it is answered.
   const std::optional<Question>& question() const { return question_; }
   Micros unanswered_since() const { return unanswered_since_; }
+  // Whether the relay that it asks through claims a way to the leader.
+  void note_way(bool has_way) { has_way_ = has_way; }
+  // Whether the question is to go to the collector's API as well.
+  bool needs_api(Micros now) const;
   // False if it is older than another answer.
   bool hear(std::uint64_t number, const HostAnswer& answer, Micros now);
   // Its journal is the one that it has proposed.
@@ -133,6 +137,7 @@ class Membership {
   std::uint64_t waits_since_ = 0;  // Likewise, that it waits for another host.
   Micros asked_at_ = 0;
   Micros unanswered_since_ = never;
+  bool has_way_ = false;
   std::optional<Micros> heard_at_;
 };
 

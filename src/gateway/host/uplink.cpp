@@ -83,6 +83,7 @@ Micros Uplink::exchange(Instant now, bool passes_rounds) {
   follow_era();
 
   line_.stay_connected(host_.asks_through(segment_));
+  if (host_.asks_through(segment_)) host_.membership.note_way(line_.has_way());
   const std::optional<Membership::Question>& question = host_.membership.question();
   if (!question || !host_.asks_through(segment_) || host_.role().roster == former_copys_roster) {
     line_.withdraw<HostReport>();

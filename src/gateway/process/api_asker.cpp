@@ -11,8 +11,6 @@ namespace {
 
 constexpr std::chrono::milliseconds api_patience{0};  // Each replica is asked once.
 constexpr std::chrono::milliseconds look_period{250};
-// A relay that is in reach mostly answers within this.
-constexpr Micros relay_patience = 250 * millisecond;
 // A new client reads the authority's certificate again, and a host that asks no more frees its connections.
 constexpr Micros client_lifetime = 30 * second;
 
@@ -68,8 +66,7 @@ ApiAsker::ApiAsker(Deployment deployment, Intake& intake, std::function<void(std
 void ApiAsker::ask(KeptClient& client) {
   std::optional<Membership::Question> question;
   const SegmentId segment = intake_.with_host([&](const Host& host) {
-    if (EventLoop::now() - host.membership.unanswered_since() >= relay_patience)
-      question = host.membership.question();
+    if (host.membership.needs_api(EventLoop::now())) question = host.membership.question();
     return host.asking_segment();
   });
   if (!question) return;

@@ -56,6 +56,7 @@ bool RelayConnection::tend(const Standing& standing, Micros now) {
   if (channel_) pace_.observe(*channel_, now);
   if (channel_ && channel_->dead(now)) drop_failed_channel(now);
   const bool in_trouble = !has_route() || channel_->silent(now);
+  is_in_trouble_ = in_trouble;
   const bool is_away = standing.home && *standing.home != relay_ && *standing.home < relays_.size();
 
   if (dial_ && (now >= dial_->deadline || !(in_trouble || is_away))) drop_dial(now);

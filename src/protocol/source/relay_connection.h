@@ -25,6 +25,8 @@ class RelayConnection {
   Channel* channel() { return channel_ ? &*channel_ : nullptr; }
   bool is_on(ConnectionId connection) const { return channel_ && channel_->connection() == connection; }
   bool has_route() const { return channel_ && has_route_; }
+  // As of the last tend(): it has no route, or its relay is silent.
+  bool is_in_trouble() const { return is_in_trouble_; }
   // A new connection waits for the old one's verdicts.
   bool is_moving() const { return dial_ && dial_->connected; }
   std::optional<std::string> relay() const {
@@ -62,6 +64,7 @@ class RelayConnection {
   Patience patience_;  // The last channel's.
   std::size_t relay_ = 0;
   bool has_route_ = true;
+  bool is_in_trouble_ = true;
   Micros due_ = never;
 };
 

@@ -35,6 +35,8 @@ class ReportLine final : public Machine {
   void stay_connected(bool stays) { stays_ = stays; }
   // Since when it has had to wait for an answer, or `never`.
   Micros unanswered_since() const { return unanswered_since_; }
+  // A relay is in touch, and has not said that it lacks a way to the leader.
+  bool has_way() const { return connection_.has_route() && !connection_.is_in_trouble(); }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
