@@ -416,6 +416,11 @@ paths:
   /v1/campus:
     get:
       summary: The numbered campus, in its stored form. A gateway's token gets only its machine's slice.
+      parameters:
+        - name: unless_version
+          in: query
+          description: The answer is empty if the campus has this version, and the collector has never been restored.
+          schema: {type: integer}
       responses:
         "200": {description: The campus., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}

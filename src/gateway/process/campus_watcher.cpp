@@ -93,6 +93,11 @@ void CampusWatcher::start(Gateway gateway) {
 }
 
 void CampusWatcher::request() {
+  wants_own_version_ = true;
+  request_other_version();
+}
+
+void CampusWatcher::request_other_version() {
   const std::scoped_lock lock(mutex_);
   is_requested_ = true;
   requested_.notify_one();
@@ -159,9 +164,13 @@ void CampusWatcher::look() {
 
   // A request stands until the collector has answered it.
   is_owed_ = true;
-  const auto next = std::make_shared<const Campus>(
-      cut(ApiClient(api_addresses(deployment_), api_patience).campus(), own.get()));
-  is_owed_ = false;
+  owes_own_version_ |= wants_own_version_.exchange(false) || !installed_.empty();
+  ApiClient client(api_addresses(deployment_), api_patience);
+  const std::optional<Campus> fetched =
+      owes_own_version_ ? client.campus() : client.campus_unless(own->version);
+  const auto next = fetched ? std::make_shared<const Campus>(cut(*fetched, own.get())) : nullptr;
+  is_owed_ = owes_own_version_ = false;
+  if (!next) return;
   if (supersedes(*next, *own) || (follows_restore(*next, *own) && encode_numbered(*next) == installed_))
     follow_fetched(next);
 }

@@ -35,6 +35,8 @@ class CampusWatcher {
   void stop() { thread_ = {}; }
   // Thread-safe.
   void request();
+  // The same, for a gateway that has all of its own version, and only suspects that there is another.
+  void request_other_version();
   // Thread-safe. They are of one version, and there is one for each of the gateway's segments.
   void offer(std::vector<std::string> coded_slices);
 
@@ -54,10 +56,12 @@ class CampusWatcher {
   std::string
       installed_;  // The directory's campus, if it came after the one in use and has no higher version.
   std::atomic<bool> is_requested_ = false;
+  std::atomic<bool> wants_own_version_ = false;
   std::mutex mutex_;
   std::condition_variable_any requested_;
   std::vector<std::string> offered_;  // Under the mutex.
   bool is_owed_ = false;
+  bool owes_own_version_ = false;
   std::jthread thread_;
 };
 

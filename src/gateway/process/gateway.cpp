@@ -198,7 +198,7 @@ Gateway::Gateway(const GatewaySettings& settings)
                [this](const std::exception_ptr& error) {
                  loop_.post([this, error] { rethrow_unless_stopped(error); });
                }},
-      links_(loop_, deployment_, intake_, wakes_, [this] { watcher_.request(); }) {
+      links_(loop_, deployment_, intake_, wakes_, [this] { watcher_.request_other_version(); }) {
   for (const int signal : {SIGINT, SIGTERM}) {
     loop_.on_signal(signal, [this] {
       steward_.stop();

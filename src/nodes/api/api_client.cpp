@@ -120,6 +120,11 @@ std::string ApiClient::sensors(const QueryParameters& query) {
 
 Campus ApiClient::campus() { return decode_numbered(caller_->fetch({"/v1/campus"})); }
 
+std::optional<Campus> ApiClient::campus_unless(std::uint32_t version) {
+  const std::string coded = caller_->fetch({"/v1/campus", {{"unless_version", std::to_string(version)}}});
+  return coded.empty() ? std::nullopt : std::optional(decode_numbered(coded));
+}
+
 void ApiClient::found_log() { caller_->fetch({"/v1/found", {}, ""}); }
 
 json ApiClient::change_replicas(const json& wish) {

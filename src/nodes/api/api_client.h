@@ -48,6 +48,8 @@ class ApiClient {
   std::string sensors(const QueryParameters& query);
   // The numbered campus, which gives series ids their meaning. A site's token gets its slice.
   Campus campus();
+  // Nothing if it is sure to be the one that has always had this version.
+  std::optional<Campus> campus_unless(std::uint32_t version);
   GatewayAnswer report_host(SegmentId segment, const HostReport& report);
   // Lets empty replicas begin a log. It does nothing to one that they have.
   void found_log();

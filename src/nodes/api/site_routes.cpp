@@ -50,18 +50,26 @@ nlohmann::json describe(const Journals::Entry& journal) {
 }  // namespace
 
 void SiteRoutes::campus(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
-  const std::shared_ptr<const Campus> whole = backend.current_view().timeline->campus;
+  const std::shared_ptr<const Timeline> timeline = backend.current_view().timeline;
+  const std::shared_ptr<const Campus>& whole = timeline->campus;
+  // After a restore, an equal version may be another campus.
+  const bool has_it =
+      timeline->history == 0 && request.param("unless_version") == std::to_string(whole->version);
   const std::optional<SiteScope> scope = scope_of_site_token(token_of(request));
   const std::shared_ptr<const Edition> edition = scope ? edition_of(whole) : nullptr;
+  std::optional<SegmentIds> segments;
+  if (scope) {
+    segments = scope->segments(edition->slicer, backend.host.installed_campus());
+    const bool is_known = !scope->keys.empty() && scope->keys.begin()->first < whole->segments.size();
+    if (!segments || (is_known && segments->empty()))
+      throw HttpError(403, "this machine's keys have been replaced: install its new bundle");
+  }
+  if (has_it) return response.set_content("", routes::binary_type);
   Pace pace(backend.store.turns(), request.cancellation);
   pace.step();
-  if (!scope) return response.set_content(encode_numbered_for_sources(*whole), routes::binary_type);
-  const std::optional<SegmentIds> segments =
-      scope->segments(edition->slicer, backend.host.installed_campus());
-  const bool is_known = !scope->keys.empty() && scope->keys.begin()->first < whole->segments.size();
-  if (!segments || (is_known && segments->empty()))
-    throw HttpError(403, "this machine's keys have been replaced: install its new bundle");
-  response.set_content(encode_numbered(edition->slicer.slice(*segments)), routes::binary_type);
+  response.set_content(
+      segments ? encode_numbered(edition->slicer.slice(*segments)) : encode_numbered_for_sources(*whole),
+      routes::binary_type);
 }
 
 void SiteRoutes::hosts(const Backend& backend, const HttpRequest& request, HttpResponse& response) {

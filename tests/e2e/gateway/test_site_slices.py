@@ -61,6 +61,8 @@ def test_a_gateway_learns_nothing_of_another_site(cleanup: ExitStack, clusters: 
     apply(site, estate({"north": ["north-x", "north-z"], "south": ["south-x", "north-y", "south-z"]}))
     put(gateway, **{"north-z": 1})
     fetched = ask(site, token, "/v1/campus")[1]
+    assert ask(site, token, "/v1/campus?unless_version=1") == (200, fetched)
+    assert ask(site, token, "/v1/campus?unless_version=2") == (200, b"")
     known = fetched + b"".join(files_of(site, "one").values())
     end(gateway)
     known += b"".join(file.read_bytes() for file in site.dir.with_name("one").rglob("*") if file.is_file())
