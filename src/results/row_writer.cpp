@@ -1,6 +1,8 @@
 #include "results/row_writer.h"
 
+#include <absl/hash/hash.h>
 #include <absl/strings/ascii.h>
+#include <absl/types/span.h>
 #include <fmt/chrono.h>
 #include <fmt/compile.h>
 
@@ -444,6 +446,18 @@ std::uint32_t RowWriter::digest_of(const Item& item) {
     }
   }
   return digest;
+}
+
+std::uint64_t RowWriter::fingerprint_of(const View& view, const Item& item) {
+  std::uint64_t print = absl::HashOf(item.rounds.end, selection_.expected(item.rounds));
+  for (std::size_t column = 0; column < item.table->column_count; ++column) {
+    const auto [sums, extremes, bands] = item.at(column);
+    print = absl::HashOf(print, sums.count, sums.sum, sums.sum_squares, extremes.min, extremes.max,
+                         extremes.min_sensor, extremes.max_sensor, absl::MakeSpan(bands));
+  }
+  choose_rows(view, item);
+  for (const Row& row : rows_) print = absl::HashOf(print, row.place, row.complete);
+  return print;
 }
 
 void RowWriter::prepare(const View& view, const Item& item) {

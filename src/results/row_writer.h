@@ -42,6 +42,9 @@ class RowWriter {
       const std::function<void()>& send_part = [] {});
   // Of the readings in the item's rows, in any format. Those of its rows add up to it.
   std::uint32_t digest_of(const Item& item);
+  // Of all that write() would now show of the item. It holds only for this writer, and not for meters, whose
+  // rows depend on other rounds too.
+  std::uint64_t fingerprint_of(const View& view, const Item& item);
 
  private:
   struct Row {

@@ -13,6 +13,8 @@ namespace {
 // does not send each twice. A replay at full speed takes longer to be final, and a window is in no hurry.
 constexpr std::chrono::milliseconds live_ripening_time{30};
 constexpr std::chrono::milliseconds slow_ripening_time{500};
+// Rounds may stay open for a week, but few readings come later than this many.
+constexpr std::size_t most_fingerprints = 1024;
 
 }  // namespace
 
@@ -47,8 +49,10 @@ void RoundEvents::follow() {
   Stream::Clock::time_point last_tick = Stream::Clock::now();
   for (write_final(); !query_.rounds.empty() || is_in_doubt(); write_final()) {
     if (!query_.only_final && has_passed(ripening_time(), last_tick)) write_overdue();
-    if (wait(query_.only_final ? Stream::heartbeat : std::min(Stream::heartbeat, ripening_time())))
+    if (wait(query_.only_final ? Stream::heartbeat : std::min(Stream::heartbeat, ripening_time()))) {
       listing_.choose(rows_.selection(), rows_.selection().places());
+      fingerprints_.clear();
+    }
   }
 }
 
@@ -108,12 +112,22 @@ void RoundEvents::write_overdue() {
     listing_.list_provisional(view_, rest, [&](const Item& item) {
       withdraw({std::exchange(rest.first, item.closes_at), item.rounds.first});
       record_->add_provisional({item.rounds.first, item.closes_at});
-      write_item(item, /*moves_on=*/false);
+      if (is_news(item)) write_item(item, /*moves_on=*/false);
       return true;
     });
     withdraw(rest);
   }
   if (record_->provisional().end() <= ended_below) record_->set_corrected_through(seen_before);
+}
+
+bool RoundEvents::is_news(const Item& item) {
+  if (rows_.has_meters()) return true;
+  view_.step();
+  const std::uint64_t print = rows_.fingerprint_of(view_, item);
+  const auto [known, is_first] = fingerprints_.try_emplace(item.rounds.first, print);
+  const bool differs = is_first || std::exchange(known->second, print) != print;
+  if (fingerprints_.size() > most_fingerprints) fingerprints_.erase(fingerprints_.begin());
+  return differs;
 }
 
 const RoundSet& RoundEvents::uncorrected() {
@@ -127,6 +141,7 @@ const RoundSet& RoundEvents::uncorrected() {
 
 void RoundEvents::withdraw(RoundRange rounds) {
   if (!record_ || rounds.empty() || !record_->provisional().overlaps(rounds)) return;
+  fingerprints_.erase(fingerprints_.lower_bound(rounds.first), fingerprints_.lower_bound(rounds.end));
   // A record from an id also has rounds between those that were sent.
   const RoundSet stale = intersection(intersection(RoundSet(rounds), record_->provisional()), uncorrected());
   store::Table empty{.column_count = stale.empty() ? 0 : rows_.selection().columns().count()};

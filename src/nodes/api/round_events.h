@@ -18,6 +18,8 @@ class RoundEvents : public EventWriter {
   void write_what_exists();
   void write_final();
   void write_overdue();
+  // False if the reader has these very rows. A round changes whenever any site adds to it.
+  bool is_news(const Item& item);
   // Sends empty rows in place of the provisional ones in these rounds, which are no longer listed.
   void withdraw(RoundRange rounds);
   const RoundSet& uncorrected();
@@ -30,6 +32,7 @@ class RoundEvents : public EventWriter {
   // The rounds that have changed since the record's last correction, as of an entry.
   std::optional<std::pair<LogIndex, RoundSet>> uncorrected_;
   RoundSet ripening_;  // Changed before the last tick, and to be sent at the next if open.
+  std::map<Round, std::uint64_t> fingerprints_;  // Of the newest provisional items that it has sent.
 };
 
 }  // namespace grove
