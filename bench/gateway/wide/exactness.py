@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Compares every replica's final rows with what the gateways acknowledged to site_loggers.py.
+"""Compares every replica's final rows with what the gateways acknowledged to site_loggers.py, for its sites.
 
 A request with another answer than 204 may count in part, so its rows only need a count between two bounds.
 """
@@ -60,6 +60,7 @@ def check(options: argparse.Namespace, first: int) -> list[Counter[str]]:
     texts = [subprocess.check_output(
         ["grove", "results", "--url", url, "--token-file", options.keys / "read.token",
          "--authority", options.keys / "authority.pem", "--final", "--format", "csv",
+         *(f"--tag=building={site}" for site in sums),
          "--from", str(options.first_round + seconds.start), "--to", str(options.first_round + seconds.stop)],
         text=True) for url in options.urls]
     tallies = {text: compare(text, seconds, options.first_round) for text in set(texts)}

@@ -152,7 +152,7 @@ async def feed_share(share: int, options: argparse.Namespace, record: TextIO) ->
     campus = json.loads((options.folder / "campus.json").read_text())
     metrics, segments = {each["name"]: each for each in campus["metrics"]}, segments_by_site(campus)
     feeds = []
-    for number, site in list(enumerate(read_sites(options.folder).values()))[share::options.processes]:
+    for number, site in list(enumerate(read_sites(options.folder).values()))[share::options.shares]:
         sensors = [(f"{entry['name']}.{index}", f"{entry['metric']} {segment['tags']['floor']}",
                     metrics[entry["metric"]])
                    for segment in segments[site.name] for entry in segment["sensors"]
@@ -179,12 +179,17 @@ def main() -> None:
     parser.add_argument("--start-at", type=int, required=True, help="in Unix seconds")
     parser.add_argument("--seconds", type=int, required=True)
     parser.add_argument("--processes", type=int, default=multiprocessing.cpu_count())
+    parser.add_argument("--machine", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"),
+                        help="feed only this machine's part of the sites; all need the same --processes")
     parser.add_argument("--time-every", type=int, default=7,
                         help="time every Nth site until saved; a prime spreads them over the machines")
     options = parser.parse_args()
     options.record.mkdir(parents=True, exist_ok=True)
+    machine, machines = options.machine
+    options.shares = machines * options.processes
+    shares = [(share, options) for share in range(machine, options.shares, machines)]
     with multiprocessing.Pool(options.processes) as pool:
-        pool.starmap(run_share, [(share, options) for share in range(options.processes)], chunksize=1)
+        pool.starmap(run_share, shares, chunksize=1)
 
 
 if __name__ == "__main__":
