@@ -127,7 +127,14 @@ def test_a_member_with_a_replaced_key_gets_nothing_more_until_it_has_the_new_one
     second = host(cleanup, behind, "second", "s*", "--name", "g")
     first.logged("with a second copy")
     site.run("rotate", "s2")
-    first.logged(ALONE_AGAIN)
+    first.logged(REFUSAL)
+    # Two members that have lost each other both ask to go on alone, and either may be the quicker.
+    second.process.send_signal(signal.SIGSTOP)
+    try:
+        first.logged(ALONE_AGAIN)
+    finally:
+        second.process.send_signal(signal.SIGCONT)
+    second.logged("standing by for a gateway that does not answer")
     size = copy_size(site, "second")
     put(first, x=1, y=1)
     assert copy_size(site, "second") == size
