@@ -5,7 +5,22 @@ is 12, and with uniform values it made 92% on 8 cores where the target is 120%. 
 
 **Method.** `perf` on 8 cores of an AMD EPYC (Zen 5), at a raised priority, while others kept the machine at a load of 70 to 550. Runs measured 8 s. The same build's time for a reading
 varied by a tenth from run to run, and its rate by a third. So **no rate here is a verdict**, and a gain counts only where samples or a ratio within one run show it.
-[The performance page](../docs/performance.md) has the rates on an idle machine. No result was wrong in any run.
+Only the first table is from an idle machine. No result was wrong in any run.
+
+## The result
+
+These are three runs in turn on 32 idle EPYC cores, of ddc0ab11 and of this work. They measured 8 s, which is shorter than the rules ask. **All four rows are still missed.**
+
+| load | before | after | target |
+| --- | --- | --- | --- |
+| floors, room values | 307 to 312% on 16.4 to 16.7 cores | 307 to 313% on **14.5 to 15.2 cores** | 300% on 12 |
+| of those, the relays' cores | 6.5 to 6.7 | **5.0 to 5.3** | |
+| the same with loggers, one run of 30 s | | 279%, and the load takes 13.8 cores | 300% |
+| floors on 8 cores, uniform values | 83, 84, 89% | **89, 90, 93%** | 120% |
+| *wide*, million records/s | 22.5, 24.6, 25.5 | 23.5, 25.4, 25.9, which shows no gain | 30 |
+| the replicas' cores on *wide* | 13.0 to 14.4 | **11.7 to 12.1** | |
+
+Another machine made 132 to 139% on 8 cores before this work, so that row depends more on the processor than on these changes. With the new code kestrel made 105% and kestrel-thin 163%, in one run each.
 
 ## Where the time went
 
@@ -57,9 +72,10 @@ The price is up to 30 ms on each hop, only in convoys, where a reading waits for
 
 - **Wires that keep bursts whole,** on the branch `wires-keep-bursts-whole`. The lab's bucket cuts an offloaded packet that is larger than its burst into single packets, and each then costs a timer, a delivery and half an ACK.
   With `gso_max_segs` set to three quarters of the burst, all roles together took **67 ns a reading in place of 82**, in one pair of runs. The rates and bursts stay within the benchmark's rules. But this makes only the
-  measuring cheaper, and figures would no longer compare with earlier ones. It shows that at least 18% of the 8 cores go to imitating wires.
+  measuring cheaper, and figures would no longer compare with earlier ones. **On the idle machine it gained nothing:** 89% in one run. Why the two machines disagree was not found.
 - **Frames of an eighth of the allowance,** on the branch `frames-by-allowance`. By arithmetic, floors on 32 idle cores may have frames of only 512 rounds, or 43 ms, in an allowance of a second. Twice that would halve the wake-ups that go by frames.
-  It changes the flow control of every large campus, and only an idle machine can judge it.
+  In one run each on the idle machine, floors made 316% on 14.0 cores, kestrel 105% and kestrel-thin 161%, all on fewer cores.
+  That is promising, but it changes the flow control of every large campus, and came too late for the simulators and the portfolio.
 
 ## Wrong guesses
 
@@ -82,6 +98,8 @@ These are floors with room values, from the samples of one run. The rooflines ar
 | merges | 7 to 9 ns a record, and 24 on *wide* | 2 | *Wide* still codes each cell twice. |
 | the leader's loop on *wide* | 22 ns a record | 10 | The kernel has a fifth, and TLS and copies an eighth each. |
 
-- **Twelve cores are out of reach by cheaper code.** They need 27% less than 16.4. The kernel has over two fifths of the time, and none of Grove's own functions has over 3%. What could still give that much is longer frames.
-- **What limits *wide* on 32 cores was not found.** Eight busy cores cannot show it. At 30 million records/s three replicas write about 1 GB/s to one disk (*inferred*), so the disk is a suspect beside the leader's loop.
+- **Twelve cores are out of reach by cheaper code.** They need a fifth less than 15. The kernel has over two fifths of the time, and none of Grove's own functions has over 3%.
+  Relays and replicas take 9.2 of those cores, and the benchmark's load and checker 5.7.
+- **The leader's loop limits *wide*.** It runs for 84% of the time, so it would stop at about 30 million records/s even if it never waited. I had suspected the disk, but with all files in memory the rate was 26.4 million.
+  So the cheaper store freed cores and gained no rate.
 - **With loggers** the load takes 19 ns a reading in place of 11, of which over 2 are in `malloc`. On 8 busy cores that load fell far behind, with a p99 of 30 s.
