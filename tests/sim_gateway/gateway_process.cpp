@@ -110,7 +110,12 @@ void GatewayProcess::look_for_campus() {
   if (machine_.is_uplink_cut() || leader == nullptr || !std::exchange(is_campus_requested_, false)) return;
   const std::shared_ptr<const Campus> next = cut(*leader->collector().ledger().campus(), own.get());
   if (!gateway::supersedes(*next, *own)) return;
-  host_.follow(next, now());
+  try {
+    host_.follow(next, now());
+  } catch (const gateway::CampusLacksSensor& error) {
+    // The program logs that too, and must follow a later version.
+    return machine_.log(error.what());
+  }
   machine_.disk.fetched_campus = leader->collector().ledger().campus();
 }
 

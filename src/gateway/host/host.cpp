@@ -110,6 +110,9 @@ std::string Host::describe(Instant now) {
         return "handing over: no more readings are taken. After a restore the collector may take the last "
                "ones "
                "only once `grove retire --unheard` has been run: see `grove status`";
+      if (!leads_ && role_.is_member && !role_.is_following)
+        return "handing over: it waits for the other copy, since this one may be needed. If that machine has "
+               "left or is lost for good, run `grove retire` for these segments";
       return "handing over: no more readings are taken";
     case Phase::retired:
       return "this gateway has been retired: it takes no more readings until it has new leases";

@@ -57,6 +57,13 @@ std::shared_ptr<const Campus> campus_for(const Spool& spool, std::shared_ptr<con
   if (!missing.empty() && keeps_ids(own, *next)) next = completed(*next, missing, own);
   spool.for_each_lease([&](const SpooledLease& lease) {
     for (const SensorId sensor : lease.sensors()) {
+      if (sensor >= next->sensors.size() && keeps_ids(*next, own)) {
+        throw CampusLacksSensor(
+            fmt::format("version {} lacks an edit of the sensor '{}', which a restore has undone. Unless "
+                        "`grove apply` is "
+                        "running, run it from the newest directory",
+                        next->version, own.sensors[sensor].name));
+      }
       if (!next->sensors.stores(sensor) || !keeps_id(own, *next, sensor))
         refuse(*next, own.sensors[sensor].name);
     }

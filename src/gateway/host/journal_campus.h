@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/errors.h"
 #include "gateway/spool/spool.h"
 
 namespace grove::gateway {
@@ -15,8 +16,14 @@ bool supersedes(const Campus& next, const Campus& own);
 // whose key it lacks.
 std::shared_ptr<const Campus> with_segments_of(const Campus& campus, const Campus& other);
 
+// After a restore, `grove apply` may pass through versions that have yet to bring a sensor back.
+class CampusLacksSensor : public UserError {
+ public:
+  using UserError::UserError;
+};
+
 // What the journal is to have of this version: the segments of its leases too. It is the journal's own if
-// that is the same. Throws UserError if it numbers their sensors differently.
+// that is the same. Throws CampusLacksSensor, or UserError if it numbers their sensors differently.
 std::shared_ptr<const Campus> campus_for(const Spool& spool, std::shared_ptr<const Campus> next);
 // Throws UserError if the two share neither their ids nor any sensor's name.
 void refuse_foreign_spool(const Spool& spool, const Campus& campus);
