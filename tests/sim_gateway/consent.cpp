@@ -22,7 +22,7 @@ bool Consent::is_lost(JournalId journal) const {
 void Consent::follow(const Expire& command, const Ledger& ledger) {
   const SeatBook& seats = ledger.seats();
   const auto is_unheard = [&](JournalId journal) {
-    return !seats.knows_lost_log() &&
+    return !command.only_journals && !seats.knows_lost_log() &&
            !(ledger.journals().all().contains(journal) && seats.holds_rounds(journal));
   };
   std::set<contract::Giver> givers;

@@ -17,10 +17,17 @@ RetireCommand::RetireCommand(Scene& scene, ReplicaNode& leader, SensorSet sensor
       sensors_(std::move(sensors)),
       check_{leases_binding(sensors_, leader.collector().ledger()), false, scene.world.network.now()} {}
 
+RetireCommand::RetireCommand(Scene& scene, ReplicaNode& leader, JournalId journal)
+    : scene_(scene),
+      leader_(leader),
+      sensors_(
+          leader.collector().ledger().seats().sensors_of(journal, leader.collector().ledger().seat_view())),
+      check_{{}, false, scene.world.network.now(), journal} {}
+
 bool RetireCommand::advance() try {
   const Micros now = scene_.world.network.now();
   if (!leader_.leads() || leader_.disk.term() != term_) return end("has lost its replica");
-  const std::vector<SignOfLife> signs = leader_.collector().signs_of_life(sensors_);
+  const std::vector<SignOfLife> signs = leader_.collector().signs_of_life(sensors_, {check_.named, now});
   if (proposed_at_ ? left_.objection(check_, signs) : check_.objection(signs))
     return end("refuses, since a gateway is in reach");
   if (proposed_at_) return now - *proposed_at_ < commit_patience;

@@ -10,6 +10,8 @@ class RetireCommand {
  public:
   // Keeps the references.
   RetireCommand(Scene& scene, ReplicaNode& leader, SensorSet sensors);
+  // With `--gateway`.
+  RetireCommand(Scene& scene, ReplicaNode& leader, JournalId journal);
   RetireCommand(const RetireCommand&) = delete;
   ~RetireCommand() { withdrawal_.request_stop(); }
 
