@@ -36,12 +36,14 @@ A write waited for the collector's next answer only if all its sensors were anot
 It costs a writer whose sensor stays with a neighbour one round trip. The answer must be to a question from after the write came: the old test took any sign of life from the collector for an answer.
 With no answer in the last 3 s the uplink is out, and nothing waits. `Merger.AWriteWithOwnSensorsToo…` failed before.
 
-## Open: seed 2020031110 of 48c9e276
+## Seed 2020031110 of 48c9e276
 
-Of 100,100 new seeds, one lacked an acknowledged reading, two stalled, and one (1020027119) ended with a host's refusal of a renumbered campus. This is read from the story, and not confirmed in a debugger.
+Of 100,100 new seeds, one lacked an acknowledged reading. A frozen gateway was retired, came back, put its journal aside and began another. Its machines were then switched off, the collector was restored,
+the second journal was retired too, and the machines were wiped. Rounds became final without what the first journal had delivered after the backup, and nobody was asked about that journal.
 
-A frozen gateway was retired, came back, put its journal aside and began another. Its machines were then switched off, the collector was restored, the second journal was retired too, and the machines were wiped.
-Rounds became final without what the first journal had delivered after the backup, and nobody was asked about that journal. No copy was left by then, but a machine that was only off for longer than the roll call would have lost the same.
+**The cause.** The ledger noted that a retired journal had *returned* only when it reported a lease. This host gave its leases up on the answer to its own question (`give_up_out_of_reach`), and so never reported one.
 
-The likely cause: the ledger notes that a retired journal has *returned* only when it reports a lease. This host gave its leases up on the answer to its own question (`give_up_out_of_reach`), and so never reported one.
-The likely fix is to note the return when a host with a copy asks about a retired journal.
+**The fix.** The ledger also notes the return when a member with a copy asks about a retired journal. The answer waits for that entry, so no host puts its copy aside before the log knows of it.
+Noting it only for a primary would have missed a member that asks once and is switched off again.
+
+**Tests.** With only this patch on 48c9e276, the seed holds every promise. `Remnants.RoundsWaitForOneWhoseMemberHasOnlyAskedAboutIt` replaces the seed's expected failure, which had begun to pass by chance once other changes moved the draws.

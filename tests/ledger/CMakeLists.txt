@@ -1,1 +1,1 @@
-grove_test(ledger grove_collector grove_deploy rapidcheck)
+grove_test(ledger grove_api grove_collector grove_deploy rapidcheck)

@@ -226,6 +226,21 @@ TEST_F(JournalsTest, AHostBeginsANewOneThoughARestoreHasUndoneItsRetirement) {
   EXPECT_EQ(send(primary).journal, 9);
 }
 
+// This pins a known issue. Nobody can adopt that offer, so no round should wait for it.
+TEST_F(JournalsTest, KnownIssueOldReportsEarnAnOfferForAJournalThatItsHostHasLeft) {
+  journal.want(sensor_range(4, 6));
+  HostReport leaving = primary;
+  leaving.is_free = leaving.was_retired = true;
+  pass(3600 * second);
+  ASSERT_EQ(send(leaving).journal, 9);
+  ASSERT_FALSE(journal.tell().offer);
+  send(primary);
+  EXPECT_TRUE(journal.tell().offer);
+  leaving.journal = 9;
+  send(leaving);
+  EXPECT_TRUE(ledger.seats().holds_rounds(1));
+}
+
 TEST_F(JournalsTest, ACopyThatWasPutAsideIsNotTakenForAnOldDisk) {
   journal.serve(1, sensor_range(4, 6));
   restore(checkpoint());

@@ -79,6 +79,30 @@ TEST_F(Remnants, NoRoundWaitsForOneThatNeverReturned) {
   EXPECT_EQ(retired.answer.leases.at(0).state, State::retired);
 }
 
+// A member can give its leases up on the answer to its own question, and then never reports them.
+TEST_F(Remnants, RoundsWaitForOneWhoseMemberHasOnlyAskedAboutIt) {
+  const Bytes lost = checkpoint();
+  for (const bool has_copy : {true, false}) {
+    load(lost);
+    HostReport question{1, 9, "", 1, {"host"}};
+    question.roster = {"host", 1, 0, {{0, 1}, {{"host"}}}, true};
+    question.copy_end.index = has_copy ? 7 : 0;
+    // Only the first question changes the list of hosts. The leader answers others without its log if it can.
+    commit(GatewayReport{1, HostReport{1, 9, "", 1, {"host"}}});
+    if (!ledger.peek({1, question}, now)) commit(GatewayReport{1, question});
+    EXPECT_TRUE(ledger.peek({1, question}, now));
+
+    restore_on_same_disks(backup);
+    successor.tell();
+    ASSERT_TRUE(report(successor.attach(2), {10, 20}));
+    wait_a_day();
+    EXPECT_EQ(ledger.final_below(), has_copy ? 5 : 20);
+    retired.told.pass.roster = {ledger.roll_call().history(), 9};
+    come_back();
+    EXPECT_EQ(retired.answer.leases.at(0).state, has_copy ? State::open : State::retired);
+  }
+}
+
 TEST_F(Remnants, OnceItHasReturnedInOneSegmentRoundsWaitForItsOthers) {
   load(backup);
   PlainJournal other{*this, 1, 0};

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "nodes/api/restore_health.h"
 #include "support/ledger_rig.h"
 
 namespace grove {
@@ -172,6 +173,32 @@ TEST_F(GateTest, ThoseThatAPersonHasVouchedForAllReportBeforeAnyDelivers) {
   EXPECT_TRUE(replay(successor, 2, {5, 20}));
 }
 
+// The backup does not know that the gateway has since taken the lower floor on. A host was away during the
+// restore, and the person vouches for the gateway when it has reported only for the upper floor.
+TEST_F(GateTest, RoundsWaitUntilAGatewayHasReportedForAllItsSegments) {
+  PlainJournal lower(*this, 1, 1);
+  lower.serve(2, downstairs);
+  upper.told.segments_to_replay = lower.told.segments_to_replay = {0, 1};
+  for (const bool is_given_up : {false, true}) {
+    restore(backup);
+    ASSERT_TRUE(restart(1, 0).is_unsure);
+    wait_a_day();
+    upper.tell();
+    retire_unheard();
+    wait_a_day();
+    EXPECT_EQ(std::ranges::max(ledger.complete_below()), 5);
+    EXPECT_FALSE(ledger.as_lost().is_whole);
+    EXPECT_NE(restore_waits(ledger).at(1).find("for all its segments"), std::string::npos);
+    if (is_given_up) {
+      retire_unheard();
+    } else {
+      ASSERT_TRUE(replay(lower, 2, {5, 20}));
+    }
+    ASSERT_TRUE(replay(upper, 1, {5, 50}));
+    EXPECT_EQ(ledger.final_below(), is_given_up ? 50 : 20);
+  }
+}
+
 TEST_F(GateTest, AnyEditEndsTheWaitForAGatewayWhoseSegmentIsLostForGood) {
   restore(backup);
   restart(2, 7);
@@ -250,8 +277,8 @@ TEST_F(GateTest, ANewGatewayGetsNoRoundThatANewerBackupMayHaveAsFinal) {
   }
 }
 
-// This pins a known issue. The status should name what rounds wait for.
-TEST_F(GateTest, KnownIssueRoundsWaitForAnEditIfAGatewayHasSpokenOnlyThroughAnEmptySegment) {
+// An undone edit may have given that segment sensors, so nobody can vouch for the gateway before the edit.
+TEST_F(GateTest, TheStatusAsksForAnEditIfAGatewayHasSpokenOnlyThroughAnEmptySegment) {
   edit([](Campus& next) {
     next.segments.push_back(next.segments[1]);
     next.segments.back().name = "empty";
@@ -262,9 +289,12 @@ TEST_F(GateTest, KnownIssueRoundsWaitForAnEditIfAGatewayHasSpokenOnlyThroughAnEm
   ASSERT_TRUE(restart(2, ledger.campus()->segments.size() - 1).is_unsure);
   retire_unheard();
   EXPECT_TRUE(ledger.seats().awaits_gateways());
-  EXPECT_TRUE(unheard().empty());
+  const std::vector<std::string> waits = restore_waits(ledger);
+  ASSERT_EQ(waits.size(), 1);
+  EXPECT_NE(waits.front().find("`grove apply`"), std::string::npos);
   edit([](Campus&) {});
   EXPECT_FALSE(ledger.seats().awaits_gateways());
+  EXPECT_TRUE(restore_waits(ledger).empty());
 }
 
 // This pins a known issue. The journal's other sensors should deliver, and rounds should then go on.

@@ -226,7 +226,13 @@ std::optional<SeatReport> SeatKeeper::report(SegmentId segment) const {
     if (lease.terms().lease.order.history < history_)
       report.handovers.insert(handovers.extract(lease.token()));
   }
-  if (history_ > 0U) report.forgotten = forgotten_in(spool_, segment, news_->founded_unix);
+  if (history_ > 0U) {
+    report.forgotten = forgotten_in(spool_, segment, news_->founded_unix);
+    spool_.for_each_lease([&](const SpooledLease& lease) {
+      if (is_undelivered(lease) && lease.terms().lease.order.history < history_)
+        report.segments_to_replay.insert(lease.terms().segment);
+    });
+  }
   return report;
 }
 

@@ -59,6 +59,12 @@ std::optional<std::string> wait_for_keys(const SensorSet& unheard, const Ledger&
       some_of(names_of(segments, campus.segments)));
 }
 
+std::string due_gateways(const Ledger& ledger) {
+  std::vector<std::string> gateways;
+  for (const JournalId journal : ledger.seats().due()) gateways.push_back(gateway_text(journal, ledger));
+  return some_of(gateways);
+}
+
 std::string describe_gap(SeatBook::Key key, RoundRange rounds, const Ledger& ledger) {
   const auto time_of = [&](Round round) {
     return time_text(ledger.clock().start_of(round) / second * second);
@@ -125,6 +131,18 @@ std::vector<std::string> restore_waits(const Ledger& ledger) {
   const SensorSet unheard = ledger.seats().unheard_sensors(ledger.seat_view());
   if (!unheard.empty()) waits.push_back(wait_for_unheard(unheard, ledger));
   if (std::optional<std::string> wait = wait_for_keys(unheard, ledger)) waits.push_back(std::move(*wait));
+  if (!unheard.empty() && !ledger.seats().due().empty()) {
+    waits.push_back(
+        fmt::format("Since a restore, rounds wait until the gateway {} has reported for all its segments. "
+                    "Start its hosts and "
+                    "their relays. `grove retire --unheard` gives up what it has for the others.",
+                    due_gateways(ledger)));
+  }
+  if (ledger.seats().doubts_gateway_without_sensors(campus))
+    waits.emplace_back(
+        "Since a restore, rounds wait for a gateway that has spoken only through segments without sensors. "
+        "Run "
+        "`grove apply` with the newest campus. If Grove has that already, any edit ends the wait.");
   if (!ledger.gaps().all().empty()) waits.push_back(wait_for_gaps(ledger));
   return waits;
 }

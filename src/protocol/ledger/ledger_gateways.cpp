@@ -183,7 +183,8 @@ bool Ledger::is_converted_journal(JournalId journal) const {
 std::optional<GatewayAnswer> Ledger::peek(const GatewayReport& report, Micros unix_time) const {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
     if (is_converted_journal(of_host->journal) || prolongs_roll_call(*of_host, *this, unix_time) ||
-        !undone_retirements(*of_host, *this).empty() || seats_.shows_absence(*of_host, seat_view()))
+        !undone_retirements(*of_host, *this).empty() || seats_.shows_absence(*of_host, seat_view()) ||
+        !seats_.returns_shown_by(*of_host).empty())
       return std::nullopt;
     const auto content = journals_.peek(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
     return content ? std::optional(answer(*content, *of_host, unix_time)) : std::nullopt;
@@ -208,6 +209,7 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
       keep_editable_round();
       seats_.retire_again(key, seat_context(unix_time));
     }
+    for (const SeatBook::Key key : seats_.returns_shown_by(*of_host)) seats_.note_return(key);
     return answer(std::move(content), *of_host, unix_time);
   }
   const auto& of_seats = std::get<SeatReport>(report.content);

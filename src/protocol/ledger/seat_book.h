@@ -104,6 +104,9 @@ class SeatBook {
   // Whether a host was away during the restore. The lost log may then have retired its journal, or its copy.
   bool shows_absence(const HostReport& report, const View& view) const;
   void note_absence(JournalId journal) { unsure_.insert(journal); }
+  // The retired accounts of which this host shows that a copy is left, if that is news.
+  std::vector<Key> returns_shown_by(const HostReport& report) const;
+  void note_return(Key key) { returned_.insert(key); }
   void hear_sender(const SensorSet& sensors, const View& view);
   // By that, the person also vouches for the journals of their segments.
   void give_up_unheard(const SensorSet& sensors, const Context& context);
@@ -118,6 +121,8 @@ class SeatBook {
   // Nothing if the gateways that rounds wait for may have had any sensor.
   std::optional<std::set<SegmentId>> awaited_segments(const Campus& campus) const;
   bool is_unsure(JournalId journal) const { return unsure_.contains(journal); }
+  // An undone edit may have given it sensors, so only an edit ends the wait for it.
+  bool doubts_gateway_without_sensors(const Campus& campus) const;
 
   // Whether take() could change anything.
   bool is_news(const SeatReport& report, SegmentId segment, const View& view) const;
@@ -136,6 +141,7 @@ class SeatBook {
   SensorSet sensors_of(JournalId journal, const View& view) const;
   // Those that rounds wait for since a restore.
   const std::set<Key>& awaited() const { return awaited_; }
+  const std::set<JournalId>& due() const { return due_; }
   const Unheard& unheard() const { return unheard_; }
   bool awaits_gateways() const {
     return !awaited_.empty() || !unheard_.empty() || !unsure_.empty() || !due_.empty();
@@ -191,6 +197,9 @@ class SeatBook {
   bool is_away(SegmentId segment, const View& view) const;
   // Those of their segments in which a gateway can have no other sensor.
   static std::set<SegmentId> segments_named_by(const SensorSet& sensors, const View& view);
+  bool has_no_segment_in(JournalId journal, const std::set<SegmentId>& segments) const;
+  // It has leases in a segment for which it has yet to report, and no lost log says that rounds must wait.
+  bool has_unknown_parts(const SeatReport& report, const View& view) const;
   bool has_reported(JournalId journal, const View& view) const;
   // False if the lease must wait.
   bool learn(Key key, const SeatedLease& terms, const Handovers& handovers, const Context& context);
@@ -241,7 +250,8 @@ class SeatBook {
   Unheard unheard_;
   std::set<JournalId> unsure_;
   std::set<JournalId> trusted_;  // In this history.
-  std::set<JournalId> due_;      // Those that could not report while they were unsure, until they do.
+  // Those that could not report while they were unsure, or have reported for only some of their segments.
+  std::set<JournalId> due_;
   // A lost history may have had the rounds before this as final, and a backup of it may yet be restored.
   Round once_final_below_ = 0;
   HandoverNotes notes_;

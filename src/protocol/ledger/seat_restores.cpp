@@ -26,7 +26,7 @@ void SeatBook::begin_history(Round clock_round, const View& view) {
 }
 
 void SeatBook::describe(LostLog& lost) const {
-  lost.is_whole = unheard_.empty() && unsure_.empty();
+  lost.is_whole = unheard_.empty() && unsure_.empty() && due_.empty();
   lost.final_below = std::max(lost.final_below, once_final_below_);
   if (awaits_gateways()) lost.ids_end = std::max(lost.ids_end, known_ids_end_.value_or(~SensorId{0}));
   for (const auto& [key, account] : accounts_) {
@@ -68,13 +68,20 @@ void SeatBook::recall(const LostLog& lost, const Context& context) {
   }
 }
 
+bool SeatBook::has_no_segment_in(JournalId journal, const std::set<SegmentId>& segments) const {
+  return std::ranges::none_of(segments_of(journal), [&](SegmentId own) { return segments.contains(own); });
+}
+
+bool SeatBook::doubts_gateway_without_sensors(const Campus& campus) const {
+  if (unsure_.empty()) return false;
+  const std::set<SegmentId> in_use = segments_in_use(campus);
+  return std::ranges::any_of(unsure_, [&](JournalId journal) { return has_no_segment_in(journal, in_use); });
+}
+
 void SeatBook::stop_awaiting_removed(const View& view) {
   if (!awaits_gateways()) return;
   const std::set<SegmentId> in_use = segments_in_use(view.campus);
-  const auto has_none_in_use = [&](JournalId journal) {
-    return std::ranges::none_of(segments_of(journal),
-                                [&](SegmentId segment) { return in_use.contains(segment); });
-  };
+  const auto has_none_in_use = [&](JournalId journal) { return has_no_segment_in(journal, in_use); };
   std::erase_if(unsure_, has_none_in_use);
   std::erase_if(due_, has_none_in_use);
   std::erase_if(awaited_,
@@ -101,6 +108,30 @@ bool SeatBook::shows_absence(const HostReport& report, const View& view) const {
       unsure_.contains(journal) || trusted_.contains(journal) || is_retired(journal))
     return false;
   return !has_reported(journal, view);
+}
+
+// A member may give its leases up on the answer to its own question, and so never report them.
+std::vector<SeatBook::Key> SeatBook::returns_shown_by(const HostReport& report) const {
+  std::vector<Key> keys;
+  if (!is_retired(report.journal) || !report.roster.roster.has(report.host.name) ||
+      report.copy_end.index == 0)
+    return keys;
+  for (const SegmentId segment : segments_of(report.journal)) {
+    const Key key{segment, report.journal};
+    const Account& account = accounts_.at(key);
+    if (account.is_retired && account.last_learned != Revision{} && !returned_.contains(key))
+      keys.push_back(key);
+  }
+  return keys;
+}
+
+bool SeatBook::has_unknown_parts(const SeatReport& report, const View& view) const {
+  const auto is_unheard = [&](SegmentId segment) {
+    const auto account = accounts_.find({segment, report.journal});
+    return account == accounts_.end() || account->second.heard_in != view.roll_call.history();
+  };
+  return !knows_lost_log() && !is_retired(report.journal) &&
+         std::ranges::any_of(report.segments_to_replay, is_unheard);
 }
 
 bool SeatBook::has_reported(JournalId journal, const View& view) const {
@@ -164,8 +195,9 @@ void SeatBook::give_up_unheard(const SensorSet& sensors, const Context& context)
   }
   for (const JournalId journal : journals) {
     trusted_.insert(journal);
-    if (!view.roll_call.is_open()) due_.erase(journal);
-    if (unsure_.erase(journal) == 0 || has_reported(journal, view)) continue;
+    const bool was_unsure = unsure_.erase(journal) != 0;
+    if (!was_unsure && !view.roll_call.is_open()) due_.erase(journal);
+    if (!was_unsure || (has_reported(journal, view) && !due_.contains(journal))) continue;
     due_.insert(journal);
     // It needs a moment for its other segments.
     context.roll_call.begin(view.roll_call.history(), context.of_leases.unix_time);

@@ -130,12 +130,14 @@ struct SeatReport {
   std::map<std::uint64_t, Handovers> handovers;  // By the tokens of its leases from before a restore.
   Revision newest_lease;  // The order of the last that it has, even if that is delivered.
   Forgotten forgotten;    // Only after a restore.
+  // All those in which it has leases from before a restore to deliver. The log may know of none of them.
+  std::set<SegmentId> segments_to_replay;
   // From a copy that 0.8.0 has put aside, which does not know its journal's id and makes one up: the tokens
   // of all its leases, by which the log can tell the true one.
   std::vector<std::uint64_t> tokens_of_nameless;
 
   GROVE_FIELDS(journal, pass, serial, wanted, wanted_digest, origin_unix, leases, unanswered, queue,
-               former_segment, handovers, newest_lease, forgotten, tokens_of_nameless)
+               former_segment, handovers, newest_lease, forgotten, segments_to_replay, tokens_of_nameless)
 };
 
 struct GatewayReport {

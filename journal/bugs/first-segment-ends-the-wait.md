@@ -1,0 +1,29 @@
+# A gateway's first segments ended the wait for its others
+
+## The loss
+
+Seed 2030015112 of the gateway's simulator, on ddc0ab11 with [the fix for retired journals](retired-journal-served-again.md#seed-2020031110-of-48c9e276), lacked an acknowledged reading.
+
+After a backup, gateway A took over the segments of gateway B. The collector was restored without its old logs, so it knew only A's first two segments. A reported for one of them and then waited for a minute, while the operator retired B and the unheard sensors.
+Rounds still waited, for A. When A went on, it reported its two known segments, and 60 ms later the two others. In between, rounds waited for nothing, and two rows became complete without A's readings.
+
+**The wrong guess.** A's seat began two rounds late, just where B's empty rows had ended, so we first suspected that its handovers had been lost. The times in the story showed the gap between the reports.
+
+| option | verdict |
+| --- | --- |
+| Begin a roll call of 30 s at a gateway's first report. | A timer gives up a segment whose relay is down for longer. |
+| Open and await an account in each segment that the report names. | An account proves that the gateway has that segment's key, so a gateway could claim another's segment. |
+| Each report names the segments that have leases to replay, and the journal is *due* until all have reported. | Chosen. It stores nothing new, and `grove retire --unheard` already ends the wait for a due journal. |
+
+A log with a due journal also passed for whole in the next restore. It no longer does. `GateTest.RoundsWaitUntilAGatewayHasReportedForAllItsSegments` tests both.
+The new field moves the seed's draws. So we confirmed the cause on the old code, with the list passed through a global variable: the story is the same up to A's return, and its seat then begins in round 10 and not 12.
+
+## The stalls of the same search
+
+| seed | what it was | what we did |
+| --- | --- | --- |
+| 1020027119 of 48c9e276 | `grove apply` passed through a version without a record, which had yet to bring a sensor back. The host refused it and blamed an old directory. The program goes on to the next version, but the simulator stopped. | The message names the true cause. The simulator goes on in that case alone. |
+| 2020008013 of 48c9e276 | A leaving member waited for a partner that had gone to another journal in the lost history. Its copy may be the newer, so the wait is right, but its status gave no remedy. | The status names `grove retire`. |
+| 2020033497 of 48c9e276 | The backup had an offer to a journal that was put aside without ever having a lease. No courier speaks for such a copy, so rounds wait for `grove retire`, which loses nothing. | Left. A courier for it would have to withdraw its wish for sensors first. |
+| 2030005468 | `grove retire --segment` led to a live gateway that shared the segment, and refused for ever. The simulator's operator did not know `--gateway`. | The operator now uses it for a third of its retirements. |
+| 2030008879 | A host left an idle journal for its partner's. Its old reports arrived later, listed it again and earned that journal an offer, which nobody can adopt. Rounds wait for `grove retire`, which loses nothing. | Left, as a known issue. A rule that withdraws the offer once the host speaks for another journal can be set off by an old report too, and would then retire a live lease. |
