@@ -6,16 +6,21 @@
 namespace grove {
 namespace {
 
-// Whether one edit gave a sensor the second id for the first, and left it in its segment and its group.
-bool stays_in_place(const Campus& campus, SensorId former_id, SensorId next_id) {
+// Whether one edit gave a sensor the second id for the first, and left it in its group.
+bool stays_in_group(const Campus& campus, SensorId former_id, SensorId next_id) {
   const Sensor& former = campus.sensors[former_id];
   const Sensor& next = campus.sensors[next_id];
   const Tags& group = campus.series[next.series].group;
   const auto has_changed = [&](const auto& tag) {
     return group.contains(tag.first) && group.at(tag.first) != tag.second;
   };
-  return next_id > former_id && next.added_in == former.retired_in && next.segment == former.segment &&
+  return next_id > former_id && next.added_in == former.retired_in &&
          std::ranges::none_of(campus.series[former.series].group, has_changed);
+}
+
+bool stays_in_place(const Campus& campus, SensorId former_id, SensorId next_id) {
+  return campus.sensors[next_id].segment == campus.sensors[former_id].segment &&
+         stays_in_group(campus, former_id, next_id);
 }
 
 }  // namespace
@@ -63,7 +68,8 @@ std::vector<SensorLabels::Label> SensorLabels::of(SensorId id) const {
   SeriesId given_to = 0;
   std::uint32_t version = 1;
   for (std::optional<SensorId> own = id; own;) {
-    const Sensor& sensor = campus_->sensors[*own];
+    id = *own;
+    const Sensor& sensor = campus_->sensors[id];
     const std::span<const Change> changes = changes_of(*own);
     own = next_id_in_place(*own);
     const std::uint32_t last_end = own ? sensor.retired_in : UINT32_MAX;
@@ -80,6 +86,17 @@ std::vector<SensorLabels::Label> SensorLabels::of(SensorId id) const {
   }
   if (labels.size() > 1 && labels.front().value.empty())
     labels.front() = {1, labels[1].value, labels[1].first_version, given_to};
+  if (labels.size() > 1 || !labels.front().value.empty() || !campus_->sensors[id].retired()) return labels;
+
+  // A first value reaches back across a move too, unless it came with that move or is the new segment's.
+  std::optional<SensorId> moved;
+  bool is_own_tag = false;
+  namesakes_->for_each(id, [&](SensorId other) {
+    if (stays_in_group(*campus_, id, other)) moved = other;
+    is_own_tag |= campus_->tag_sets[campus_->sensors[other].own_tags].contains(name_);
+  });
+  if (const Label first = moved && is_own_tag ? of(*moved).front() : Label(); first.given_in != 0)
+    return {first};
   return labels;
 }
 
