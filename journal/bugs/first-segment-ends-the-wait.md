@@ -18,6 +18,20 @@ Rounds still waited, for A. When A went on, it reported its two known segments, 
 A log with a due journal also passed for whole in the next restore. It no longer does. `GateTest.RoundsWaitUntilAGatewayHasReportedForAllItsSegments` tests both.
 The new field moves the seed's draws. So we confirmed the cause on the old code, with the list passed through a global variable: the story is the same up to A's return, and its seat then begins in round 10 and not 12.
 
+## A retired journal that served with a new partner
+
+Seed 2040024795 of the next 30,000 lacked a reading too. A restore without the old logs undid a retirement that no host had recorded. The journal was *unsure*, so its lone member took no readings.
+But an empty spare joined it, and two members serve in spite of that doubt. It acknowledged for half a second, until its successor's lease retired it again.
+
+- **What failed.** We first had the collector refuse an unsure journal a second member. A member that wants one does not become primary, so the operator's next `grove retire` retired it with its readings: 48 of 50,000 seeds failed.
+- **The fix.** The partner joins, but only one from before the restore lets an unsure journal serve. The doubt also outlasts `grove retire --unheard` while another journal's lease waits in one of its segments.
+
+## A loss that nobody was told of
+
+The independent check restored a backup from before a retirement onto empty disks, after the only host with the retired journal had lost its disk. No copy of those readings was left anywhere, so no fix can bring them back.
+But the status said that `grove retire --unheard` loses nothing, since every running host had reported. The status and that command now name the retired gateway and what the step gives up.
+Copying a retired journal to new hosts would keep the readings. It is not built: a backup after each retirement does the same.
+
 ## The stalls of the same search
 
 | seed | what it was | what we did |
@@ -27,3 +41,5 @@ The new field moves the seed's draws. So we confirmed the cause on the old code,
 | 2020033497 of 48c9e276 | The backup had an offer to a journal that was put aside without ever having a lease. No courier speaks for such a copy, so rounds wait for `grove retire`, which loses nothing. | Left. A courier for it would have to withdraw its wish for sensors first. |
 | 2030005468 | `grove retire --segment` led to a live gateway that shared the segment, and refused for ever. The simulator's operator did not know `--gateway`. | The operator now uses it for a third of its retirements. |
 | 2030008879 | A host left an idle journal for its partner's. Its old reports arrived later, listed it again and earned that journal an offer, which nobody can adopt. Rounds wait for `grove retire`, which loses nothing. | Left, as a known issue. A rule that withdraws the offer once the host speaks for another journal can be set off by an old report too, and would then retire a live lease. |
+| 2040005750 | A host that had signed its journal over returned after a restore and a retirement. Its copy was old, so it refused to run and said what to do. | Left. |
+| 2040009926 | A host with an outdated campus took another gateway's journal for its own, by the digest of its sensors, and stayed its spare. | Left, as a known issue. A spare that left whenever its digest differed would split a gateway during each edit. |

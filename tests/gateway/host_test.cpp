@@ -62,5 +62,19 @@ TEST(Membership, AHostThatWasFreeBeforeARestoreKeepsItsJournal) {
   }
 }
 
+TEST(Membership, APartnerThatJoinedAfterARestoreLetsNoUnsureJournalServe) {
+  constexpr HistoryId restored = 5;
+  for (const HistoryId joined_in : {HistoryId{0}, restored}) {
+    HostRecord record;
+    record.name = "a";
+    record.journal = 7;
+    Membership membership(record);
+    journal::RosterAnswer answer{.history = restored};
+    answer.roster.members = {{"a", {0, 1}}, {"b", {joined_in, 2}}};
+    membership.hear(1, {.journal = 7, .roster = answer, .is_unsure = true}, second);
+    EXPECT_EQ(membership.allows_service(second), joined_in != restored);
+  }
+}
+
 }  // namespace
 }  // namespace grove::gateway

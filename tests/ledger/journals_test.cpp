@@ -241,6 +241,16 @@ TEST_F(JournalsTest, KnownIssueOldReportsEarnAnOfferForAJournalThatItsHostHasLef
   EXPECT_TRUE(ledger.seats().holds_rounds(1));
 }
 
+// This pins a known issue. The spare should begin a journal of its own, since nobody serves its sensors.
+TEST_F(JournalsTest, KnownIssueASpareStaysWithAJournalThatItJoinedByAnOutdatedCampus) {
+  journal.serve(1, sensor_range(4, 6));
+  ASSERT_EQ(send({0, 7, "west", 1, {"b"}}).journal, 1);
+  pass(3600 * second);
+  HostReport spare{1, 7, "west", 2, {"b"}};
+  spare.is_free = true;
+  EXPECT_EQ(send(spare).journal, 1);
+}
+
 TEST_F(JournalsTest, ACopyThatWasPutAsideIsNotTakenForAnOldDisk) {
   journal.serve(1, sensor_range(4, 6));
   restore(checkpoint());

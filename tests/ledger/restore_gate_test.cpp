@@ -147,6 +147,38 @@ TEST_F(GateTest, AGatewayThatWasAwayTakesNoRoundsOfASuccessorThatIsLate) {
   EXPECT_TRUE(replay(successor, 2, {5, 20}));
 }
 
+// It would acknowledge readings for rounds that its successor has.
+TEST_F(GateTest, AGatewayStaysInDoubtWhileAnothersLeaseMayShowThatItWasRetired) {
+  commit(ledger.retirement_of(sensor_range(0, 4)));
+  PlainJournal successor(*this, 2, 0);
+  successor.serve(2, sensor_range(0, 4));
+  restore(backup);
+  ASSERT_EQ(successor.tell().leases.at(0).state, LeaseStanding::State::waiting);
+  ASSERT_TRUE(restart(1, 0).is_unsure);
+  upper.tell();
+  retire_unheard();
+  EXPECT_TRUE(restart(1, 0).is_unsure);
+  successor.tell();
+  EXPECT_TRUE(restart(1, 0).is_retired);
+}
+
+TEST_F(GateTest, ThePersonIsToldOfARetiredGatewayWhoseJournalNoHostHasReported) {
+  commit(ledger.retirement_of(sensor_range(0, 4)));
+  PlainJournal successor(*this, 2, 0);
+  successor.serve(2, sensor_range(0, 4));
+  restore(backup);
+  HostReport report{2, 2, "", 2, {"host"}};
+  report.predecessors = {{0, 1}};
+  commit(GatewayReport{0, report});
+  successor.tell();
+  const auto names_it = [](const std::string& text) { return text.find(gateway_id(1)) != std::string::npos; };
+  EXPECT_TRUE(names_it(restore_waits(ledger).at(0)));
+  EXPECT_EQ(restore_waits(ledger).at(0).find("loses nothing"), std::string::npos);
+  EXPECT_TRUE(std::ranges::any_of(costs_of_ending_restore_waits(unheard(), {}, ledger), names_it));
+  upper.want({}).end(1, 5).tell();
+  EXPECT_FALSE(std::ranges::any_of(costs_of_ending_restore_waits(unheard(), {}, ledger), names_it));
+}
+
 TEST_F(GateTest, OnlyAPersonVouchesForAGatewayThatWasAwayAndForItsRoster) {
   restore(backup);
   const HistoryId history = ledger.roll_call().history();

@@ -29,7 +29,7 @@ void Membership::note_running(Instant now) {
 }
 
 bool Membership::allows_service(Micros now) const {
-  if (is_retired_ || is_outdated_ || (is_unsure_ && !has_partner_)) return false;
+  if (is_retired_ || is_outdated_ || (is_unsure_ && !has_witness_)) return false;
   return !doubt_ || (now - doubt_->since >= asking_time && !doubt_->was_long);
 }
 
@@ -119,6 +119,10 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
   if (answer.roster) answers_.push_back(*answer.roster);
   has_partner_ =
       answer.roster && answer.roster->roster.has(record_.name) && answer.roster->roster.members.size() > 1;
+  const auto is_from_before_restore = [&](const journal::Roster::Member& member) {
+    return member.since.history < answer.roster->history;
+  };
+  has_witness_ = has_partner_ && std::ranges::all_of(answer.roster->roster.members, is_from_before_restore);
   if (doubt_ && number >= doubt_->first_number) {
     doubt_.reset();
     open_leases_ = answer.open_leases;

@@ -114,6 +114,8 @@ class Membership {
   bool has_left_retired_ = false;
   bool has_elder_ = false;
   bool is_unsure_ = false;
+  // A partner that has joined since a restore has only this host's word that the journal was not retired.
+  bool has_witness_ = false;
   bool has_partner_ = false;
   bool waits_in_vain_ = false;
   std::set<RetiredPart> predecessors_;

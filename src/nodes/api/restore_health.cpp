@@ -18,20 +18,38 @@ std::vector<SeatBook::Key> recalled_accounts(const Ledger& ledger) {
   return keys;
 }
 
+std::string some_gateways(const std::set<JournalId>& journals, const Ledger& ledger) {
+  std::vector<std::string> gateways;
+  for (const JournalId journal : journals) gateways.push_back(gateway_text(journal, ledger));
+  return some_of(gateways);
+}
+
+// Its successor's hosts may all have reported, so nothing else shows that it is missing.
+std::optional<std::string> cost_of_unheard_remnants(const Ledger& ledger) {
+  const std::set<JournalId> journals = ledger.seats().unheard_remnants(ledger.seat_view());
+  if (journals.empty()) return std::nullopt;
+  return fmt::format(
+      "The gateway {} was retired after the backup, and no host has reported its journal. So `grove retire "
+      "--unheard` gives up what it delivered after the backup, even in rounds that were final. Start the "
+      "host "
+      "that has that journal, or restore a newer backup.",
+      some_gateways(journals, ledger));
+}
+
 std::string wait_for_unheard(const SensorSet& unheard, const Ledger& ledger) {
   const Campus& campus = *ledger.campus();
   std::set<SegmentId> segments;
   unheard.for_each([&](SensorId id) { segments.insert(campus.sensors[id].segment); });
   const std::string wait = fmt::format(
       "Since a restore or an override, rounds wait for {} of {}, which a gateway that is away may have had. "
-      "{} "
-      "every gateway's host that has run since the backup, even one that has left. If none is missing, "
-      "`grove "
-      "retire --unheard` ends the wait and loses nothing. Apply the newest campus before that.",
+      "{} every gateway's host that has run since the backup, even one that has left. {} Apply the newest "
+      "campus before that.",
       counted(unheard.size(), "sensor"), some_of(names_of(segments, campus.segments)),
       ledger.seats().unheard().awaits_person()
           ? "Meanwhile their gateways keep their readings, and new senders are refused. Start"
-          : "Start their senders, and");
+          : "Start their senders, and",
+      cost_of_unheard_remnants(ledger).value_or(
+          "If none is missing, `grove retire --unheard` ends the wait and loses nothing."));
   std::erase_if(segments,
                 [&](SegmentId id) { return ledger.seats().has_heard_gateway_in(id, ledger.seat_view()); });
   if (segments.empty()) return wait + " A gateway has reported for each of these segments.";
@@ -57,12 +75,6 @@ std::optional<std::string> wait_for_keys(const SensorSet& unheard, const Ledger&
       "without the new one. If you trust its machine, list it in the campus again, apply that and install "
       "its bundle, or give it the segment's new folder.",
       some_of(names_of(segments, campus.segments)));
-}
-
-std::string due_gateways(const Ledger& ledger) {
-  std::vector<std::string> gateways;
-  for (const JournalId journal : ledger.seats().due()) gateways.push_back(gateway_text(journal, ledger));
-  return some_of(gateways);
 }
 
 std::string describe_gap(SeatBook::Key key, RoundRange rounds, const Ledger& ledger) {
@@ -136,7 +148,7 @@ std::vector<std::string> restore_waits(const Ledger& ledger) {
         fmt::format("Since a restore, rounds wait until the gateway {} has reported for all its segments. "
                     "Start its hosts and "
                     "their relays. `grove retire --unheard` gives up what it has for the others.",
-                    due_gateways(ledger)));
+                    some_gateways(ledger.seats().due(), ledger)));
   }
   if (ledger.seats().doubts_gateway_without_sensors(campus))
     waits.emplace_back(
@@ -180,10 +192,13 @@ std::vector<std::string> costs_of_ending_restore_waits(const SensorSet& sensors,
     if (journals.contains(key.journal)) segments.insert(key.segment);
   }
   if (segments.empty()) return {};
-  return {fmt::format(
+  std::vector<std::string> costs{fmt::format(
       "This gives up what any gateway of {} that has not reported since the restore has acknowledged. If one "
       "returns, it writes those readings to a file.",
       some_of(names_of(segments, campus.segments)))};
+  if (auto cost = cost_of_unheard_remnants(ledger); cost && journals.empty())
+    costs.push_back(std::move(*cost));
+  return costs;
 }
 
 }  // namespace grove

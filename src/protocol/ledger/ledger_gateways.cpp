@@ -153,7 +153,7 @@ GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micro
   content.is_idle = content.roster && content.roster->roster.revision.history == roll_call_.history() &&
                     !seats_.holds_rounds(content.journal) && !roll_call_.is_open() &&
                     !seats_.awaits_gateways();
-  content.is_unsure = seats_.is_unsure(content.journal);
+  content.is_unsure = seats_.may_be_retired(content.journal);
   // After a restore, the elder may be one that is long gone.
   content.has_elder = content.roster && seats_.awaited().empty() &&
                       ((report.is_primary && journals_.has_elder(report, seats_)) ||

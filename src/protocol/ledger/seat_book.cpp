@@ -132,10 +132,10 @@ SensorSet SeatBook::sensors_to_offer(Key key, std::uint64_t wanted_digest, const
       !are_of_segment(account.wanted, wanted_digest, key.segment, view.campus))
     return {};
   // A newer lease would outrank that of the successor.
-  const auto may_be_retired = [&](std::uint64_t token) {
+  const auto may_be_outranked = [&](std::uint64_t token) {
     return may_have_successor(*view.leases.find(token), view);
   };
-  if (std::ranges::any_of(account.leases, may_be_retired)) return {};
+  if (std::ranges::any_of(account.leases, may_be_outranked)) return {};
   SensorSet sensors;
   account.wanted.for_each([&](SensorId id) {
     if (may_have(key, id, view)) sensors.append(id);

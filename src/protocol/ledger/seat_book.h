@@ -121,6 +121,10 @@ class SeatBook {
   // Nothing if the gateways that rounds wait for may have had any sensor.
   std::optional<std::set<SegmentId>> awaited_segments(const Campus& campus) const;
   bool is_unsure(JournalId journal) const { return unsure_.contains(journal); }
+  // So is it, or a person has vouched for it and another journal's lease may yet show that it was retired.
+  bool may_be_retired(JournalId journal) const;
+  // The lost log had retired them, and no copy has reported what they delivered after the backup.
+  std::set<JournalId> unheard_remnants(const View& view) const;
   // An undone edit may have given it sensors, so only an edit ends the wait for it.
   bool doubts_gateway_without_sensors(const Campus& campus) const;
 

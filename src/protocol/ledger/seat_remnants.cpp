@@ -39,6 +39,16 @@ bool SeatBook::may_revive(const Lease& lease, const View& view) const {
          lease.closed_below(view.frontiers) >= view.frontiers.final_below();
 }
 
+std::set<JournalId> SeatBook::unheard_remnants(const View& view) const {
+  std::set<JournalId> journals;
+  for (const auto& [key, newest] : with_remnants_) {
+    const Account& account = accounts_.at(key);
+    if (account.heard_in != view.roll_call.history() && std::max(newest, account.last_learned) != Revision{})
+      journals.insert(key.journal);
+  }
+  return journals;
+}
+
 // Later, rows that it would add to may have been complete.
 bool SeatBook::takes_remnants(Key key, const View& view) const {
   return with_remnants_.contains(key) && (awaited_.contains(key) || view.roll_call.holds_rounds() ||

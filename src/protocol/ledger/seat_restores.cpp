@@ -125,6 +125,18 @@ std::vector<SeatBook::Key> SeatBook::returns_shown_by(const HostReport& report) 
   return keys;
 }
 
+bool SeatBook::may_be_retired(JournalId journal) const {
+  const auto has_rival = [&](SegmentId segment) {
+    const auto waits = [&](const auto& other) {
+      return other.first.journal != journal && other.second.has_waiting_lease && !other.second.is_retired;
+    };
+    return !accounts_.at({segment, journal}).leases.empty() &&
+           std::ranges::any_of(accounts_in(segment), waits);
+  };
+  return is_unsure(journal) ||
+         (trusted_.contains(journal) && std::ranges::any_of(segments_of(journal), has_rival));
+}
+
 bool SeatBook::has_unknown_parts(const SeatReport& report, const View& view) const {
   const auto is_unheard = [&](SegmentId segment) {
     const auto account = accounts_.find({segment, report.journal});
