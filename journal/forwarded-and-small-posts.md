@@ -56,6 +56,19 @@ A thread of their own for those connections would need a second listener. A sync
 A left-out beat delays the way to the collector by 250 ms at most, and only in a gateway with hundreds of segments and full processors. It is not left out if the lateness is so
 short that the pause would pass for a freeze. The gain is small because the first 200 ms of a burst and its tail run at shorter gaps, and one dip of the use ends the skipping.
 
+## On an idle machine
+
+These are three runs in turn on 32 idle AMD EPYC cores, before and after. The later build also had the prefetch below and changes to the data path. Forwarding was not timed there.
+
+| shape | times the peer's rate, before | after | million readings for each second of processor time: the medians |
+| --- | --- | --- | --- |
+| 100 lines | 1.07, 1.08, 1.02 | 1.06, 1.31, 0.97 | 0.81, 0.85 |
+| 1,000 lines | 1.86, 1.99, 1.87 | 1.96, 2.01, 1.84 | 2.47, 2.38 |
+| 100 rounds of a sensor in a row | 1.77, 2.00, 1.77 | 2.49, 1.73, 2.15 | 4.72, 4.90 |
+| 5,000 lines | 2.93, 2.85, 2.84 | 2.92, 2.92, 2.81 | 4.04, 4.06 |
+
+The ranges overlap in every shape, so **no gain is shown, and all three shapes still miss the target** in their worst run. In particular, nothing here shows that leaving out a beat is worth its delay.
+
 ## What failed
 
 - **No empty rows while the beat is long.** Such rows come too late to merge with other gateways' anyway. I expected fewer frames, and no wait for the last wave. But in all three shapes
