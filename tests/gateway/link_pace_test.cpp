@@ -40,23 +40,6 @@ TEST(LinkPace, FewLinksHardlyWaitAndManyShareABeatOfAQuarterSecond) {
   EXPECT_EQ(pace.next_turn(500, now + 30 * millisecond), pace.next_turn(500, now));
 }
 
-TEST(LinkPace, EverySecondBeatIsLeftOutOnlyWhileTheProcessorsStayFull) {
-  constexpr Micros beat = second / 4;
-  LinkPace pace;
-  const auto skips = [&](Micros due, Micros late = 0, Micros longest_pause = 3 * second) {
-    return pace.skips_turn(500, due, due + late, longest_pause);
-  };
-  pace.note_use(1);
-  EXPECT_FALSE(skips(41 * beat) || skips(41 * beat + beat / 4));
-  repeat_use(pace, 1);
-  EXPECT_TRUE(skips(41 * beat, millisecond));
-  EXPECT_FALSE(skips(42 * beat));
-  EXPECT_FALSE(skips(40 * beat, beat)) << "it has missed a beat already";
-  EXPECT_FALSE(skips(41 * beat, 0, 300 * millisecond)) << "the gateway would seem to have been frozen";
-  pace.note_use(0.6);
-  EXPECT_FALSE(skips(41 * beat));
-}
-
 TEST(LinkWakes, TellTheLoopOnceAndLeaveRestingLinksAlone) {
   LinkWakes wakes;
   std::set<SegmentId> woken;

@@ -61,8 +61,7 @@ class Sealer {
   // frozen, and senders are awaited.
   void note_running(Instant now);
   // Whether the next such call will find a gap.
-  bool was_frozen(Instant now) const { return ran_at_ && now.unix_time - *ran_at_ > longest_pause(); }
-  Micros longest_pause() const { return 3 * step(); }
+  bool was_frozen(Instant now) const { return ran_at_ && now.unix_time - *ran_at_ > 3 * step(); }
   // It rises with each restart, takeover and freeze, and while senders are turned away.
   std::uint64_t interruptions() const { return interruptions_; }
   // Whether a broker, which keeps a backlog for the gateway, is out of reach. It is awaited for `patience`.

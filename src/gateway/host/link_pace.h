@@ -15,35 +15,23 @@ class LinkPace {
  public:
   // All links together then take 2,000 turns a second, so a gateway with few segments hardly changes.
   static constexpr Micros gap_per_link = 500;
-  // Twice this is still well below the wait for a verdict that would pass for a full link.
+  // Far below the wait for a verdict that would pass for a full link.
   static constexpr Micros longest_gap = 250 * millisecond;
 
   // `use` is the share of its processors that the process has taken since the last call.
   void note_use(double use) {
-    stays_full_ = use > full_use && level_ == highest_level;
     if (use > full_use) level_ = std::min(level_ + (use > saturated_use ? 2 : 1), highest_level);
     easy_count_ = use < easy_use ? std::min(easy_count_ + 1, easy_count_to_relax) : 0;
     if (easy_count_ == easy_count_to_relax) level_ = std::max(level_ - 1, 0);
   }
   // When a link that takes a turn now may take its next.
   Micros next_turn(std::size_t link_count, Micros now) const {
-    const Micros gap = gap_of(link_count);
-    return gap == 0 ? now : now - now % gap + gap;
-  }
-  // If even the longest gap leaves the processors full, all links leave out every second beat. That is
-  // decided at the beat, so the last rows of a burst do not wait for it. No two turns get near
-  // `longest_pause` apart.
-  bool skips_turn(std::size_t link_count, Micros due, Micros now, Micros longest_pause) const {
-    const Micros gap = gap_of(link_count);
-    return stays_full_ && gap > 0 && 3 * gap <= longest_pause && now / gap % 2 == 1 && due / gap == now / gap;
+    const Micros gap =
+        std::min(static_cast<Micros>(link_count) * gap_per_link, longest_gap) >> (highest_level - level_);
+    return level_ == 0 || gap == 0 ? now : now - now % gap + gap;
   }
 
  private:
-  Micros gap_of(std::size_t link_count) const {
-    const Micros longest = std::min(static_cast<Micros>(link_count) * gap_per_link, longest_gap);
-    return level_ == 0 ? 0 : longest >> (highest_level - level_);
-  }
-
   static constexpr double saturated_use = 0.9;
   static constexpr double full_use = 0.7;
   static constexpr double easy_use = 0.5;
@@ -53,7 +41,6 @@ class LinkPace {
 
   int level_ = 0;       // Each level doubles the gap.
   int easy_count_ = 0;  // Of the last measurements, in a row.
-  bool stays_full_ = false;
 };
 
 }  // namespace grove::gateway

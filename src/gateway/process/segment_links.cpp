@@ -40,13 +40,9 @@ Micros SegmentLinks::Link::poll(Micros now) {
 
 // Between its turns a link only sends what the last turn has passed, and takes the verdicts of that.
 Micros SegmentLinks::Link::exchange(Micros now) {
-  const std::size_t link_count = links.links_.size();
-  if (now >= passes_rounds_at &&
-      links.pace_.skips_turn(link_count, passes_rounds_at, now, links.longest_pause_))
-    passes_rounds_at = links.pace_.next_turn(link_count, now);
   const bool has_turn = now >= passes_rounds_at;
   if (!has_turn && !uplink.awaits_write() && !uplink.has_verdicts()) return passes_rounds_at;
-  if (has_turn) passes_rounds_at = links.pace_.next_turn(link_count, now);
+  if (has_turn) passes_rounds_at = links.pace_.next_turn(links.links_.size(), now);
   const bool is_paced = passes_rounds_at > now;
   return intake.with_host([&](Host&) {
     const Micros due = uplink.exchange(Intake::now(), has_turn);
@@ -101,7 +97,6 @@ void SegmentLinks::follow_host() {
   std::map<SegmentId, SegmentId> ways;
   Host& host = *intake_.with_host([&](Host& own) {
     campus_ = own.campus();
-    longest_pause_ = own.admission().sealer.longest_pause();
     for (const SegmentId segment : own.segments()) ways[segment] = own.way_to(segment);
     return &own;
   });

@@ -79,8 +79,6 @@ class SegmentLinks {
   std::map<SegmentId, Link> links_;
   ProcessorUse use_;
   LinkPace pace_;
-  Micros longest_pause_ =
-      0;  // Between turns. After a longer one the gateway takes itself to have been frozen.
 };
 
 }  // namespace grove::gateway
