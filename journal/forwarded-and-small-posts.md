@@ -53,7 +53,7 @@ Forwarding was slow because its connections share the journal's thread. The prim
 sync at once. The answers to the last write waited for that sync, and the new posts missed it. So by the order of the code a post took four syncs, where a direct one takes two.
 A thread of their own for those connections would need a second listener. A sync in the background would let a host with a hung disk go on giving signs of life. Neither was built.
 
-A left-out beat delays the way to the collector by 250 ms at most, and only in a gateway with hundreds of segments and full processors. It is not left out if the lateness is so
+**That change was reverted,** since the quiet runs below showed no gain for it. A left-out beat delays the way to the collector by 250 ms at most, and only in a gateway with hundreds of segments and full processors. It is not left out if the lateness is so
 short that the pause would pass for a freeze. The gain is small because the first 200 ms of a burst and its tail run at shorter gaps, and one dip of the use ends the skipping.
 
 ## On an idle machine
