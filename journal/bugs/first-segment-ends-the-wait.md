@@ -43,3 +43,8 @@ Copying a retired journal to new hosts would keep the readings. It is not built:
 | 2030008879 | A host left an idle journal for its partner's. Its old reports arrived later, listed it again and earned that journal an offer, which nobody can adopt. Rounds wait for `grove retire`, which loses nothing. | Left, as a known issue. A rule that withdraws the offer once the host speaks for another journal can be set off by an old report too, and would then retire a live lease. |
 | 2040005750 | A host that had signed its journal over returned after a restore and a retirement. Its copy was old, so it refused to run and said what to do. | Left. |
 | 2040009926 | A host with an outdated campus took another gateway's journal for its own, by the digest of its sensors, and stayed its spare. | Left, as a known issue. A spare that left whenever its digest differed would split a gateway during each edit. |
+
+## An operator who left a copy switched off
+
+Seed 2050040971 of the next 50,000 lacked readings by the operator's own step. The last copy of a journal was on a spare that had been sent away, and the operator ran `grove retire`, which says what it gives up.
+The guarantees ask to start every host first. The simulator's operator now does so, the command then keeps that copy, and the seed holds every promise. The contract excuses no more than before.
