@@ -276,6 +276,12 @@ inline constexpr Micros longest_naming_debt = 500 * millisecond;
 
 // A survey crosses a slow link up to this much later, so that control keeps to fast ones.
 inline constexpr Micros longest_ask_delay = 30 * millisecond;
+// A relay with this many links is a hub.
+inline constexpr std::size_t least_links_of_hub = 32;
+// A hub takes no control parent while another way up is this many times as fast...
+inline constexpr double far_faster_link = 16;
+// ...unless no survey has come over that for this long.
+inline constexpr Micros patience_for_faster_survey = 3 * second;
 // Up to this size a whole survey is as quick as local ones, and it renews the control tree.
 inline constexpr std::size_t most_nodes_surveyed_whole = 1000;
 // A local survey that leaves doubts is repeated this often at most, before orders are given.

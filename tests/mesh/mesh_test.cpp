@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/tuning.h"
 #include "support/recording_transport.h"
 
 namespace grove {
@@ -16,10 +17,11 @@ Echo echo_of(NodeId first, NodeId end) { return {first_epoch, RoundSet({first, e
 
 // Relay 1, whose neighbours are relays 2 to 4, each on the connection of its own number.
 struct MeshTest : ::testing::Test, MeshListener {
-  MeshTest() {
+  // Any thin links lead to further relays.
+  explicit MeshTest(NodeId thin_links = 0) {
     std::vector<Neighbour> neighbours;
-    for (NodeId id = 2; id <= 4; ++id)
-      neighbours.push_back({id, {Peer::Role::relay, std::to_string(id)}, 1000});
+    for (NodeId id = 2; id <= 4 + thin_links; ++id)
+      neighbours.push_back({id, {Peer::Role::relay, std::to_string(id)}, id <= 4 ? 1000 : 1.0});
     mesh.set_neighbours(neighbours, now);
     for (const Neighbour& neighbour : neighbours) mesh.on_connected(neighbour.id, neighbour.peer, now);
     hear(2, Survey{.epoch = first_epoch});
@@ -98,6 +100,43 @@ TEST_F(MeshTest, AnElectionDropsNothingUnlessItsLeaderIsOfALaterHistory) {
   EXPECT_EQ(restarts, 2);
   hear(2, Survey{.epoch = {restored + 3, 1}, .since_orders = 1, .members = all});
   EXPECT_EQ(restarts, 2);
+}
+
+// Its parent has given up on it, though that link works.
+struct HubTest : MeshTest {
+  HubTest() : MeshTest(least_links_of_hub) {
+    for (NodeId id = 3; id <= 4 + least_links_of_hub; ++id)
+      mesh.on_bytes(id, frame(echo_of(id, id + 1)), now);
+    hear(2, Reset{});
+  }
+
+  static constexpr ConnectionId thin = 5;
+  const Survey next{.epoch = {1, 2}, .since_orders = 1, .members = RoundSet({0, 100})};
+};
+
+TEST_F(HubTest, HangsUpOnASurveyOverAThinLinkAndTakesTheOneOverItsFastLink) {
+  hear(thin, next);
+  EXPECT_EQ(mesh.epoch(), first_epoch);
+  EXPECT_THAT(transport.closed, ElementsAre(thin));
+  hear(2, next);
+  EXPECT_EQ(mesh.epoch(), next.epoch);
+  EXPECT_EQ(mesh.channel_up()->connection(), 2);
+}
+
+TEST_F(HubTest, TakesAThinLinkAtOnceIfItsFastWayUpIsGone) {
+  mesh.on_closed(2, now);
+  hear(thin, next);
+  EXPECT_EQ(mesh.epoch(), next.epoch);
+}
+
+TEST_F(HubTest, TakesAThinLinkIfNoSurveyComesOverItsFastOne) {
+  hear(thin, next);
+  for (const Micros end = now + patience_for_faster_survey; now < end;) {
+    mesh.on_bytes(thin + 1, frame(Received{0}), now);
+    hear(2, Received{0});
+  }
+  hear(thin + 1, next);
+  EXPECT_EQ(mesh.epoch(), next.epoch);
 }
 
 TEST_F(MeshTest, AnOrphanTellsItsNeighbours) {

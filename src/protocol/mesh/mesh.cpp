@@ -42,8 +42,12 @@ void Mesh::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   if (link == nullptr || !link->channel) return;
   self_check_.on_bytes(*link, now);
   try {
-    link->channel->receive(bytes, now,
-                           [&](MessageType type, ByteReader& in) { handle(*link, type, in, now); });
+    bool hangs_up = false;
+    link->channel->receive(bytes, now, [&](MessageType type, ByteReader& in) {
+      hangs_up |= type == MessageType::survey && awaits_faster_survey(*link, in, now);
+      if (!hangs_up) handle(*link, type, in, now);
+    });
+    if (hangs_up) on_closed(connection, now);
   } catch (const MalformedInput& error) {
     transport_.note_protocol_error(connection, error.what());
     on_closed(connection, now);
@@ -165,6 +169,21 @@ void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
   end_session(link, Event::lost, /*tells_neighbour=*/true, now);
 }
 
+// All control for a hub's thousands of relays would go over that link, and could fill it so that this survey
+// never ends. Hanging up tells the neighbour not to wait, and the next survey comes over the fast link too.
+bool Mesh::awaits_faster_survey(const MeshLink& from, ByteReader in, Micros now) {
+  if (links_.size() < least_links_of_hub || self_ == collector_node || from.id == parent_) return false;
+  const bool has_faster_way = std::ranges::any_of(links_, [&](MeshLink& link) {
+    return link.neighbour.mbps >= far_faster_link * from.neighbour.mbps && link.responsive(now) &&
+           !routes_.leads_down(link.id);
+  });
+  if (!has_faster_way) return false;
+  const auto survey = decoded<Survey>(in);
+  if (survey.epoch <= epoch() || !must_move(from, survey, now)) return false;
+  awaits_survey_until_ = std::min(awaits_survey_until_, now + patience_for_faster_survey);
+  return now < awaits_survey_until_;
+}
+
 bool Mesh::must_move(const MeshLink& from, const Survey& survey, Micros now) {
   if (!survey.local || (from.id == parent_ && survey.local->sender_has_moved)) return true;
   const bool has_a_place = surveyed_ && orphaned_at_ == never && survey.epoch.term == epoch().term &&
@@ -262,6 +281,7 @@ void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micro
     survey_.local->sender_was_orphan = !restarts && orphaned_at_ != never;
   }
   parent_ = parent;
+  awaits_survey_until_ = never;
   if (parent) former_parents_.insert(*parent);
   if (parent) routes_.forget(*parent);
   if (restarts) {

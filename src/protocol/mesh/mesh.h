@@ -122,6 +122,7 @@ class Mesh {
   void handle_in_session(MeshLink& link, MessageType type, ByteReader& in, Micros now);
   void on_survey(MeshLink& link, const Survey& survey, Micros now);
   bool is_of_this_epoch(const MeshLink& link) const;
+  bool awaits_faster_survey(const MeshLink& from, ByteReader in, Micros now);
   bool must_move(const MeshLink& from, const Survey& survey, Micros now);
   bool must_ask(const MeshLink& link) const;
   void decline_survey(MeshLink& link, const Survey& survey, Micros now);
@@ -172,6 +173,7 @@ class Mesh {
   Routes routes_;
 
   Micros orphaned_at_ = 0;
+  Micros awaits_survey_until_ = never;
   bool collector_lost_ = false;
   std::optional<Alarm> alarm_;  // The gravest of this epoch.
   bool alarm_unsent_ = false;

@@ -3,11 +3,6 @@
 #include "protocol/tuning.h"
 
 namespace grove {
-namespace {
-
-constexpr std::size_t least_links_of_hub = 32;
-
-}  // namespace
 
 Relay::Relay(RelayConfig config, Transport& transport, std::uint32_t life)
     : transport_(transport),
