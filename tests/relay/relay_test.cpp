@@ -33,13 +33,14 @@ Ack refusal_of(std::uint64_t number, RoundRange rounds = {0, no_round}) {
 
 // Relay 1, surveyed and waiting for its orders, with a segment of two sensors.
 struct RelayTest : ::testing::Test {
-  static RelayConfig config() {
+  static RelayConfig config(double parent_mbps = 1000) {
     RelayConfig config{.id = 1, .segments = {{0, "bus", 1000, 2}}};
     for (const NodeId id : {parent, left, right})
-      config.neighbours.push_back({id, {Peer::Role::relay, std::to_string(id)}, 1000});
+      config.neighbours.push_back(
+          {id, {Peer::Role::relay, std::to_string(id)}, id == parent ? parent_mbps : 1000});
     return config;
   }
-  RelayTest() {
+  explicit RelayTest(double parent_mbps = 1000) : relay(config(parent_mbps), transport, life) {
     for (const Neighbour& neighbour : config().neighbours)
       relay.on_connected(neighbour.id, neighbour.peer, now);
     relay.on_connected(source, {Peer::Role::source, "bus"}, now);
@@ -116,7 +117,7 @@ struct RelayTest : ::testing::Test {
   std::map<ConnectionId, PartialEncoder> encoders;
   std::map<ConnectionId, PartialDecoder> decoders;
   testing::RecordingTransport transport;
-  Relay relay{config(), transport, life};
+  Relay relay;
 };
 
 TEST_F(RelayTest, HoldsARoundForItsSiblingAndAcksBothOnlyAfterItsParent) {
@@ -521,6 +522,39 @@ TEST_F(RelayTest, ClosesSourcesThatAreStrangersOrSurplusOrMute) {
   EXPECT_THAT(transport.closed, ElementsAre(11, 39));
   relay.poll(11 * second);
   EXPECT_TRUE(transport.closed.contains(source));
+}
+
+struct ThinWayUpTest : RelayTest {
+  ThinWayUpTest() : RelayTest(0.128) {}
+  // Unlike pass(), the parent speaks seldom, since its own packets would fill this link.
+  void carry(Micros time) {
+    for (const Micros end = now + time; now < end; now += millisecond) {
+      for (const NodeId child : {left, right}) relay.on_bytes(child, testing::frame(Received{0}), now);
+      if (now % (50 * millisecond) == 0) {
+        const std::size_t sent = transport.sent[parent].size();
+        relay.on_bytes(parent, testing::frame(Received{sent - std::exchange(read_bytes, sent)}), now);
+      }
+      relay.poll(now);
+    }
+  }
+
+  std::size_t read_bytes = 0;
+};
+
+// The relay should drop repeated reports while its way up is full, since gateways repeat them anyway. Then
+// far fewer would go up, and the request would not wait behind them.
+TEST_F(ThinWayUpTest, KnownIssueEveryRepeatOfAGatewaysReportIsQueuedAheadOfOtherControl) {
+  constexpr std::size_t repeats = 2000;
+  give_orders({left, right});
+  for (std::size_t count = 0; count < repeats; ++count)
+    relay.on_bytes(left, testing::frame(GatewayRequest{.number = 1}), now);
+  hear(right, Request{});
+  carry(second);
+  EXPECT_THAT(transport.take<Request>(parent), IsEmpty());
+
+  carry(20 * second);
+  EXPECT_EQ(transport.take<GatewayRequest>(parent).size(), repeats);
+  EXPECT_THAT(transport.take<Request>(parent), SizeIs(1));
 }
 
 }  // namespace
