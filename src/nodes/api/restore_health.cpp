@@ -20,6 +20,7 @@ std::vector<SeatBook::Key> recalled_accounts(const Ledger& ledger) {
 
 std::string some_gateways(const std::set<JournalId>& journals, const Ledger& ledger) {
   std::vector<std::string> gateways;
+  gateways.reserve(journals.size());
   for (const JournalId journal : journals) gateways.push_back(gateway_text(journal, ledger));
   return some_of(gateways);
 }
