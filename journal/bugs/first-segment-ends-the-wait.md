@@ -48,3 +48,9 @@ Copying a retired journal to new hosts would keep the readings. It is not built:
 
 Seed 2050040971 of the next 50,000 lacked readings by the operator's own step. The last copy of a journal was on a spare that had been sent away, and the operator ran `grove retire`, which says what it gives up.
 The guarantees ask to start every host first. The simulator's operator now does so, the command then keeps that copy, and the seed holds every promise. The contract excuses no more than before.
+
+## After all these fixes
+
+100,000 new seeds showed no loss and no wrong answer: 40,000 from 2060000001, 30,000 from 1061000001 and 30,000 from 62000001. Seeds that differ by a multiple of 1,000,000,000 share their draws, so each range began at another offset.
+
+Two of them stalled. In 2060038354 a leaving member waits for a partner that has left, as in 2020008013, and keeps the roll call open. In 2060029074 the last host of a gateway never exits, which is not traced.

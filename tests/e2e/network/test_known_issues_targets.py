@@ -19,6 +19,7 @@ def known(reason: str) -> pytest.MarkDecorator:
     pytest.param("flow", 17, 1, marks=known("buildings get unequal rates")),
     pytest.param("flow", 229, 1, marks=known("a backlog holds other sources up for too long")),
     pytest.param("repair", 1, 10, marks=known("victims and bystanders of a failure wait too long")),
+    pytest.param("gateway", 2060029074, 1, marks=known("a host that has delivered all never exits")),
     pytest.param("locality", 2622, 1, marks=known("a source waits 1.6 s with no fault")),
     pytest.param("lost-packets", 1, 13, marks=known("lost packets cause a needless repair"))])
 def test_simulated_targets(simulator: str, first_seed: int, count: int) -> None:
