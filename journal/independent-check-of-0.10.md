@@ -80,11 +80,12 @@ Each wait of over 40 s was traced through the status and the logs. The last two 
 | --- | --- |
 | Finality lagged by up to 70 s after reboots, in three runs. | The machines had no time server, so the replicas doubted their clocks, as the manual says. Later runs report one. |
 | Finality took 40 to 50 s after a restore. | The pause of 30 s, the lateness, and writers that had got 503. In three runs it took longer, since a host was kept off on purpose. |
-| Rounds waited for a retired gateway whose journal was lost. | That is right, since the restore had read the old logs. `grove retire --gateway` ended it. |
+| Rounds waited for a retired gateway whose journal was lost. | That is right, since the restore had read the old logs. `grove retire --gateway` ended it, and gave up 4,523 readings, as it said. |
 | A retired gateway did not serve after a restore. | The program waited for it before `grove apply` and `grove retire --unheard`, for which the status asked. Those ended the wait. |
 | Both hosts lost power, and one returned empty, in three runs. | The manual asks for `grove retire` then, and the program did not run it. One run ended there. In the others the command ended each wait, and nothing was lost. |
 
 Three runs ended early through the program's own mistakes, and are not in the table. One was the fourth wait above, one asked for a round that retention had dropped, and one ran out of rooms to tag.
+In two others, it failed to copy a bundle onto a disk that it had filled itself, and went on.
 
 ## Changed tests
 
