@@ -235,6 +235,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [How each recorded fault of 0.4.0 ended](known-bug-rows.md)
 - [What was kept of the work after 0.4.0](what-was-kept.md)
 - [An independent check of 0.10](independent-check-of-0.10.md)
+- [The shared fault scripts, the upgrades and a fresh clone, on 0.10](shared-faults-on-0.10.md)
 
 ## Figures of earlier releases
 
