@@ -25,6 +25,7 @@ But an empty spare joined it, and two members serve in spite of that doubt. It a
 
 - **What failed.** We first had the collector refuse an unsure journal a second member. A member that wants one does not become primary, so the operator's next `grove retire` retired it with its readings: 48 of 50,000 seeds failed.
 - **The fix.** The partner joins, but only one from before the restore lets an unsure journal serve. The doubt also outlasts `grove retire --unheard` while another journal's lease waits in one of its segments.
+  Our first version also stopped a true pair that `grove retire` had kept, since that dates both members anew. An end-to-end test caught it.
 
 ## A loss that nobody was told of
 

@@ -119,8 +119,10 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
   if (answer.roster) answers_.push_back(*answer.roster);
   has_partner_ =
       answer.roster && answer.roster->roster.has(record_.name) && answer.roster->roster.members.size() > 1;
+  // `grove retire` dates the members that it keeps anew.
   const auto is_from_before_restore = [&](const journal::Roster::Member& member) {
-    return member.since.history < answer.roster->history;
+    return member.since.history < answer.roster->history ||
+           member.since <= answer.roster->roster.given_up_before;
   };
   has_witness_ = has_partner_ && std::ranges::all_of(answer.roster->roster.members, is_from_before_restore);
   if (doubt_ && number >= doubt_->first_number) {
