@@ -15,7 +15,7 @@ def known(reason: str) -> pytest.MarkDecorator:
 
 
 @pytest.mark.parametrize("simulator, first_seed, count", [
-    pytest.param("flow", 11, 1, marks=known("a backlog drains too slowly")),
+    pytest.param("flow", 54, 1, marks=known("a backlog drains too slowly")),
     pytest.param("flow", 17, 1, marks=known("buildings get unequal rates")),
     pytest.param("flow", 229, 1, marks=known("a backlog holds other sources up for too long")),
     pytest.param("repair", 1, 10, marks=known("victims and bystanders of a failure wait too long")),
