@@ -237,10 +237,11 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [An independent check of 0.10](independent-check-of-0.10.md)
 - [The shared fault scripts, the upgrades and a fresh clone, on 0.10](shared-faults-on-0.10.md)
 
-## Figures of earlier releases
+## Figures of releases
 
 - [The figures of 0.3.0, run by run](release-figures.md)
 - [The figures of 0.8.0](figures-of-0.8.0.md)
+- [The figures of 0.10.0, run by run](figures-of-0.10.md)
 - [Release 0.3.0 on real machines](real-machines.md)
 - [A million sensors on real machines](a-million-on-real-machines.md)
 - [Redis Streams as the peer](redis-peer.md)

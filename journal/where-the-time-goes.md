@@ -1,5 +1,36 @@
 # Where the time goes
 
+## In 0.10.0
+
+This is the full portfolio at full speed, on an idle machine of 32 AMD EPYC cores. dd4331c2 and a late build of 0.10.0 [ran in turn](figures-of-0.10.md), with
+`--values room --rate max --warm-up 15 --seconds 20` and the sampling of `bench/where_time_goes.py`. A cell gives the median run, and then the slowest one.
+
+| | dd4331c2 | 0.10.0 | the limit |
+| --- | --- | --- | --- |
+| share of the bound | 32, 30% | **126, 86%** | 272%, by the links with the coded sizes |
+| time for a round, ms | 35, 37 | 8.9, 13.0 | 4.1 |
+| use of the fullest link | 12, 12% | 41, 29% | |
+| cores: relays | 17.6, 17.4 | 9.8, 8.5 | |
+| cores: replicas | 3.2, 3.3 | 5.3, 4.2 | |
+| saved, s: half | 3.4, 3.0 | 4.8, 6.9 | |
+| 90% | | 5.5, 7.7 | |
+| 99% | 4.4, 4.3 | 6.1, 8.5 | |
+| the last | 4.6, 4.7 | 7.3, 9.6 | |
+| all relays: computing | 8.8, 9.0 | 6.5, 5.7 | |
+| in the kernel | 8.5, 8.5 | 3.0, 2.6 | |
+| waiting for a core | 146, 144 | 53, 55 | |
+| the leader's loop: computing | 0.40, 0.39 | 0.52, 0.57 | |
+| in the kernel | 0.06, 0.06 | 0.04, 0.04 | |
+| waiting for a core | 0.53, 0.50 | 0.32, 0.28 | |
+| on the disk | 0, 0 | 0, 0 | |
+
+**This is well under the 209 to 214% of 3b149a5e, and under the 165% of the next table.** Those ran on other machines, and neither build ran beside this one. But dd4331c2 made its usual 30 to 32% here, so the machine is an unlikely cause.
+
+- Rate times wait is about 535 rounds in all three runs, which is the allowance of 512. So the rate fell because a round's way takes longer. Half of the cores are idle, and no link is half full.
+- The leader's loop runs for 5.0 ms a round, and for 7.9 ms in the slowest run, against 4.4 ms in the next table. It now sleeps for 12% of its time, where it never slept.
+- The suspects are the changes since ddc0ab11 that were not timed on this load. A replica's long jobs wait for later turns, and its entries are weighed by their series (b2d6944d). Relays let frames gather (87865c4b).
+  Hubs choose other control parents (33ec27c4), and the lab's relays have their own copies of the code (c7f2b668). The first fits the loop's figures best (*inferred*). None has been tried alone.
+
 ## After the work on speed
 
 This is cf26443e at full size, on an idle machine of 32 AMD EPYC cores. A cell gives the median and the worst of three runs. *Before* is from [the first table](#before-the-work-on-speed), on another machine.
