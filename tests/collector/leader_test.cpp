@@ -67,17 +67,6 @@ struct LeaderTest : ::testing::Test {
   const Ledger& ledger = rig.collector.ledger();
 };
 
-TEST_F(LeaderTest, PutsItsEntryOffUntilItHasTimeAndAsksForAPollAtOnce) {
-  report(most, {0, 1});
-  rig.has_time = false;
-  report(most, {1, 2});
-  EXPECT_EQ(ledger.frontier(0), 1);
-  EXPECT_EQ(rig.collector.poll(now), now);
-  rig.has_time = true;
-  pass(10 * millisecond);
-  EXPECT_EQ(ledger.frontier(0), 2);
-}
-
 TEST_F(LeaderTest, AnswersNothingBeforeItCommits) {
   report(most, {0, 1});
   ASSERT_THAT(rig.transport.take<Ack>(relay), SizeIs(1));

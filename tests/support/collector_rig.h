@@ -39,12 +39,10 @@ class CollectorRig final : public ReplicatedLog, public CollectorHost {
   }
   void on_restored(LogIndex index, const Ledger& /*ledger*/) override { last_index_ = index; }
   void start_planning(PlanJob /*job*/) override {}
-  bool has_time_for(LoopJob /*job*/) override { return has_time; }
   Micros unix_time() override { return time; }
   void note(std::string_view /*text*/) override {}
 
   std::uint64_t term = 0;
-  bool has_time = true;
   Micros time = 1'800'000'000 * second;
   std::vector<Bytes> proposed;
   AppliedEntry last_applied;

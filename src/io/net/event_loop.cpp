@@ -79,7 +79,7 @@ void EventLoop::run_once(Micros deadline) {
   deadline = std::min(deadline, timers_.next_due());
   if (doze_.descriptor >= 0) finish_doze(deadline);
   const auto ready = static_cast<std::size_t>(wait_for_events(deadline));
-  if (turn_times_ != nullptr) turn_began_ = now();
+  const Micros began = turn_times_ != nullptr ? now() : 0;
   for (const epoll_event& event : std::span(events_).first(ready)) {
     const auto descriptor = static_cast<int>(event.data.u64 & 0xffff'ffffU);
     if (descriptor == wake_up_.get()) {
@@ -89,7 +89,7 @@ void EventLoop::run_once(Micros deadline) {
     }
   }
   timers_.fire_due(now());
-  if (turn_times_ != nullptr) turn_times_->note(turn_began_, now());
+  if (turn_times_ != nullptr) turn_times_->note(began, now());
 }
 
 void EventLoop::finish_doze(Micros deadline) {

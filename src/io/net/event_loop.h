@@ -55,8 +55,6 @@ class EventLoop {
   void doze(int descriptor, Micros until) { doze_ = {descriptor, until}; }
   // Notes the length of every further turn there, without the wait before it. Keeps the reference.
   void time_turns(TurnTimes& times) { turn_times_ = &times; }
-  // Only while turns are timed.
-  Micros turn_began() const { return turn_began_; }
 
  private:
   friend class Timer;
@@ -82,7 +80,6 @@ class EventLoop {
   TimerQueue timers_;
   Doze doze_;
   TurnTimes* turn_times_ = nullptr;
-  Micros turn_began_ = 0;
   std::map<int, std::function<void()>> signal_handlers_;
   std::atomic<bool> stopping_ = false;
   std::mutex posted_mutex_;

@@ -20,6 +20,8 @@ constexpr Micros housekeeping_interval = 500 * millisecond;
 constexpr Micros backup_request_gap = 30 * second;
 constexpr Micros eager_interval = 10 * millisecond;
 constexpr Micros eager_time = 3 * second;
+// After this much applying, the loop sends what is ready and hears its peers.
+constexpr Micros work_in_a_turn = 5 * millisecond;
 constexpr Micros leader_pause_per_sensor = 5;
 
 void log_line(std::string_view line) { spdlog::info("{}", line); }
@@ -86,8 +88,12 @@ void Replica::send_aside(ReplicaId peer, Bytes message) {
   });
 }
 
+bool Replica::has_time_left() const {
+  return work_began_ == never || EventLoop::now() - work_began_ < work_in_a_turn;
+}
+
 Micros Replica::poll(Micros now) {
-  turn_budget_.begin_turn(loop_.turn_began());
+  work_began_ = never;
   const Micros due = ReplicaMachine::poll(now);
   log_times_.follow(log_.last().index, consensus_.applied_index(), consensus_.leading_term() != 0, now);
   serve_reads();

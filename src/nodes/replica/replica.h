@@ -20,7 +20,6 @@
 #include "nodes/replica/reach_watch.h"
 #include "nodes/replica/replica_machine.h"
 #include "nodes/replica/settled_clock.h"
-#include "nodes/replica/turn_budget.h"
 #include "results/result_store.h"
 
 namespace grove {
@@ -66,7 +65,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void on_restored(LogIndex index, const Ledger& ledger) override;
   bool is_whole() const override { return results_.is_whole(); }
   bool can_apply() const override { return results_.can_apply() && !campus_chores_.is_preparing(); }
-  bool has_time_for(LoopJob job) override { return turn_budget_.admits(job, EventLoop::now()); }
+  bool has_time_left() const override;
+  void on_work() override { work_began_ = std::min(work_began_, EventLoop::now()); }
   std::optional<std::shared_ptr<const PreparedCampus>> prepared(std::string_view stored) override {
     return campus_chores_.prepared(stored);
   }
@@ -149,7 +149,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   TlsTransport transport_;
   std::shared_ptr<const Campus> first_campus_;
   CampusChores campus_chores_{[this] { wake_from_any_thread(); }};
-  TurnBudget turn_budget_;
+  Micros work_began_ = never;  // In this poll.
   Consensus consensus_;
   Collector collector_;
   Reads reads_;

@@ -126,9 +126,13 @@ bool Collector::is_ready_for(ByteView entry) {
   return prepared.has_value();
 }
 
-std::function<Bytes()> Collector::draft_checkpoint() const { return draft(); }
+std::function<Bytes()> Collector::draft_checkpoint() const {
+  host_.on_work();
+  return draft();
+}
 
 void Collector::apply(LogIndex index, ByteView bytes) {
+  host_.on_work();
   auto [entry, applied, outcomes] = apply_entry(
       index, bytes, [this] { detours_.on_plan(ledger_.plan()); },
       leader_ ? leader_->next_to_apply() : nullptr);

@@ -30,7 +30,7 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   bool is_whole() const override { return host_.is_whole(); }
   bool can_apply() const override { return host_.can_apply(); }
   bool is_ready_for(ByteView entry) override;
-  bool has_time_left() const override { return host_.has_time_for(LoopJob::apply); }
+  bool has_time_left() const override { return host_.has_time_left(); }
 
   // These are false unless this replica leads. The change is made when ledger() shows it.
   // It is not made if it is withdrawn while it waits to go into the log.

@@ -29,9 +29,6 @@ struct PlanJob {
   std::function<void(Plan)> take;
 };
 
-// Each can take tens of milliseconds on a large campus.
-enum class LoopJob : std::uint8_t { apply, propose, repair };
-
 // What the collector needs from the process, or the simulator, around it.
 class CollectorHost {
  public:
@@ -43,8 +40,9 @@ class CollectorHost {
   // As in LogApplication.
   virtual bool is_whole() const { return true; }
   virtual bool can_apply() const { return true; }
-  // If not, the job waits for the next poll, which must follow at once.
-  virtual bool has_time_for(LoopJob /*job*/) { return true; }
+  virtual bool has_time_left() const { return true; }
+  // Before each entry is applied, and before each checkpoint.
+  virtual void on_work() {}
   // Nothing while it prepares this campus off the loop, and can_apply() is false. Null leaves it to the
   // caller.
   virtual std::optional<std::shared_ptr<const PreparedCampus>> prepared(std::string_view /*stored*/) {

@@ -13,14 +13,6 @@ constexpr std::size_t arrived_bytes_per_record = 216;
 constexpr std::size_t max_coding_bytes = std::size_t{128} << 20;
 constexpr Micros room_check_gap = 100 * millisecond;
 constexpr Micros shortest_grace_check_gap = 10 * millisecond;
-// A series takes as long to code and store as this many bytes of records do, however few its rounds are.
-constexpr std::size_t least_bytes_per_series = 128;
-
-std::size_t weight_of(const Partial& partial) {
-  std::size_t series = partial.cover->series.size();
-  for (const Partial& wave : partial.waves) series += wave.cover->series.size();
-  return std::max(partial.size_bytes(), series * least_bytes_per_series);
-}
 
 }  // namespace
 
@@ -154,9 +146,9 @@ Micros Leader::poll(Micros now) {
   if (around_.log.has_room()) {
     // The links change when an edit commits, and a survey that straddles that must begin again.
     const std::shared_ptr<const Campus>& campus = around_.committed.campus();
-    wake = around_.host.has_time_for(LoopJob::propose) ? feed_log(now) : now;
+    wake = feed_log(now);
     if (campus && ahead().campus()->version == campus->version)
-      wake = std::min(wake, around_.host.has_time_for(LoopJob::repair) ? epochs_.poll(ahead(), now) : now);
+      wake = std::min(wake, epochs_.poll(ahead(), now));
     if (epochs_.carries_data()) wake = std::min(wake, follow_sources(now));
   } else {
     grace_.restart(now);
@@ -177,7 +169,7 @@ void Leader::refuse(const Feedback::Origin& origin) {
 void Leader::feed_arrivals(Micros now) {
   for (std::size_t bytes = 0; bytes < target_entry_bytes && !arrivals_.empty(); arrivals_.pop_front()) {
     auto& [partial, origin, coding, time] = arrivals_.front();
-    bytes += weight_of(partial);
+    bytes += partial.size_bytes();
     arrived_bytes_ -= partial.size_bytes();
     if (coding) coding_bytes_ -= coding->size_bytes();
     if (arrivals_before_orders_ > 0) --arrivals_before_orders_;

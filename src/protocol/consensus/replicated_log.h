@@ -37,7 +37,7 @@ class LogApplication {
   virtual bool can_apply() const { return true; }
   // Asked before the entry is applied. If it is false, so is can_apply() until it is worth asking again.
   virtual bool is_ready_for(ByteView /*entry*/) { return true; }
-  // False if the process should hear its peers before more is applied. It is true again within a few polls.
+  // False if the process should hear its peers before more is applied. It is true at first in each poll.
   virtual bool has_time_left() const { return true; }
 };
 
