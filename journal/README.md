@@ -96,6 +96,7 @@ The [manual](../README.md#manual) describes today's. Entries whose design has si
 - [A site that is away for a week](a-week-away.md)
 - [A gateway that is cut off keeps its connection to the API](cut-off-gateways-keep-a-connection.md)
 - [The longest turns of the leader's loop](long-turns.md)
+- [Shorter turns cost the rate, so they were taken back](turn-budget.md)
 - [Half an hour at full size, and what one leader can serve](half-an-hour-at-full-size.md)
 
 ## Storing results

@@ -3,6 +3,8 @@
 The troubled portfolio had never run for its whole half hour at full size. **Every figure here is one run,** with `--replica-cores 4`, under the sampler of turns, on 32 cores that other jobs kept at a load of 100 to 400.
 So waits and turns are longer than on an idle machine. The runs found two faults: [a hub's thin parent](bugs/hub-takes-a-thin-parent.md) and [pauses of the whole lab](bugs/campus-pauses.md).
 
+The turn budget and the weights of series were later [taken back](turn-budget.md).
+
 ## The runs
 
 The later runs have the lab's fix and the changes below. None has the hub's fix. No result was wrong, and nothing was refused.

@@ -2,6 +2,8 @@
 
 ## In 0.10.0
 
+This table shows a build with [the turn budget](turn-budget.md), which proved to be the cause of its low rate and was taken back. The release has no table of its own.
+
 This is the full portfolio at full speed, on an idle machine of 32 AMD EPYC cores. dd4331c2 and a late build of 0.10.0 [ran in turn](figures-of-0.10.md), with
 `--values room --rate max --warm-up 15 --seconds 20` and the sampling of `bench/where_time_goes.py`. A cell gives the median run, and then the slowest one.
 
