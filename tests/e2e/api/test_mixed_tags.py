@@ -19,7 +19,8 @@ def test_a_removed_sensor_does_not_count_under_the_tag_of_the_others(clusters: C
     assert [row["sum"] for row in site.results("--tag", "id=x", "--from", 1)] == ["10.00"]
 
 
-@pytest.mark.parametrize("tagged, total", [("sensor later", "12.00"), ("sensor at once", "10.00"), ("segment", "10.00")])
+@pytest.mark.parametrize("tagged, total",
+                         [("sensor later", "12.00"), ("sensor at once", "10.00"), ("segment", "10.00")])
 def test_a_first_value_reaches_back_across_a_move_if_it_is_not_the_new_places(
     clusters: Clusters, tagged: str, total: str
 ) -> None:
